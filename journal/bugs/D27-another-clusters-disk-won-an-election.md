@@ -1,6 +1,6 @@
 # D27: One sequencer on another cluster's disk could overwrite two sound ones
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -34,13 +34,16 @@ Eight bytes in each greeting and its answer, and one small file. After a reboot 
 A tester of the operator's tools, on real processes, found that the fix had caused a new bug. The disk of a cluster of one sequencer is a majority by its own list of members, and the others could no longer depose it.
 Submitters followed its higher term and dropped what it called committed, so trading stopped while every node was ready.
 
-Now a sequencer takes no input, and is not ready, while most of the cluster file's sequencers have another history (`Peers.mayBeOutnumbered`). One that it has yet to dial counts as such, so that it cannot win by starting quickly.
+Now a sequencer takes no input, and is not ready, while most of the cluster file's sequencers have another history (`Strangers`).
 `ForeignDiskTest.oneThatLedAloneTakesNoInput` failed first. The cost is that a sound cluster of one stops if two newcomers are started on foreign disks, until they have been emptied.
 
 The same tester found that the runbook took the odd one out for the foreign one, which is wrong if two disks come from one backup. It now has the operator compare each disk with a relay's, and forbids `put-back` and `override` until then.
 
-## Still open
+That left a foreign sequencer that led alone while the others were down: it took input, which then had no outcome. Telling submitters the origin would not mend that, since after a power cut they have forgotten it.
+The fault is that a disk's own list of voters decides whom it must hear. So a sequencer with fewer than three voters takes no input, and gives relays no list, until every other sequencer of the cluster file has answered it without another history.
+With three or more, the rejoin guard already has it wait for a member that is sound, as long as most disks are. `norWhileTheOthersAreDown` and `norBesideAnEmptyDisk` failed first, and `aClusterOfOneStillGrows` guards the other side.
+The cost is that a cluster of one or two waits, after a restart, for every newcomer in its file.
 
-A foreign sequencer that led alone still takes the input if it has reached too few of the others since it started, and that input gets no outcome.
-Submitters would have to know the origin too, which changes the ingress protocol and has not been tried.
-Beside one foreign and one empty disk, `status` can still ask for `put-back` on the foreign one. Test, of the first: `ForeignDiskTest.norWhileTheOthersAreDown`.
+An empty member speaks to both sides, and so took the foreign log for the best and asked for `put-back` there. It now decides nothing while its peers have different histories, and says so.
+A sequencer that knows of another history gives no other advice while it waits, and refuses `put-back` and `override`. `nobodyAsksForPutBackBesideAForeignDiskAndAnEmptyOne` failed first.
+The cost is that an empty member does not join until the foreign one has been emptied, or is down and the empty one has been restarted.

@@ -1,13 +1,16 @@
 package meridian.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import meridian.platform.node.LiveNode;
+import meridian.stream.relay.Relay;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One sequencer is restored from the backup of an earlier cluster of the same name, whose log looks the better. */
 @Timeout(180)
@@ -82,9 +85,6 @@ class ForeignDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "D27: submitters cannot tell whose history a leader has",
-            withExceptions = AssertionError.class)
     void norWhileTheOthersAreDown() throws Exception {
         Path backup = backUpALoneSequencer();
         try (Cluster cluster = Cluster.of(directory, 3)) {
@@ -96,6 +96,97 @@ class ForeignDiskTest {
 
             expectItNotToLead(cluster);
         }
+    }
+
+    /** An empty disk has no history to tell it from. What was sent meanwhile gets its outcome once the sound one is back. */
+    @Test
+    void norBesideAnEmptyDisk() throws Exception {
+        Path backup = backUpALoneSequencer();
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            cluster.awaitAllApplied();
+            cluster.names().forEach(cluster::crash);
+            cluster.restoreDisk(LONE, backup);
+            cluster.wipe("sequencer-2");
+
+            cluster.start("sequencer-2");
+            cluster.start(LONE);
+            cluster.traders().forEach(trader -> trader.send(100));
+
+            expectItNotToLead(cluster);
+            assertThat(cluster.whyNotReady(LONE)).contains("until sequencers [3] have answered");
+            assertThat(cluster.votersClaimedBy(LONE)).isZero();
+            cluster.crash(LONE);
+            cluster.wipe(LONE);
+            cluster.start(LONE);
+            cluster.start("sequencer-3");
+            overrideUntilOneLeads(cluster);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void aClusterOfOneStillGrows() throws Exception {
+        try (Cluster cluster = new Cluster(directory, 1, 3)) {
+            cluster.trade(100);
+            cluster.stop(LONE);
+            List<String> all = List.of(LONE, "sequencer-2", "sequencer-3");
+            for (String member : all) {
+                cluster.start(member);
+            }
+
+            cluster.changeMembers(all);
+
+            cluster.trade(100);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    /** The empty one hears both others, and the foreign log looks the best. */
+    @Test
+    void nobodyAsksForPutBackBesideAForeignDiskAndAnEmptyOne() throws Exception {
+        Path backup = backUpAnEarlierCluster();
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1")) {
+            Relay.start(relay);
+            cluster.trade(2_000);
+            cluster.awaitAllApplied();
+            long sequence = cluster.gauge(cluster.leader(), "sequence");
+            cluster.await("the relay", () -> relay.admin().sequence() >= sequence);
+            List<String> members = cluster.names();
+            members.forEach(cluster::crash);
+            cluster.restoreDisk(RESTORED, backup);
+            cluster.wipe("sequencer-2");
+
+            for (String member : members) {
+                cluster.start(member);
+            }
+
+            for (String member : members) {
+                cluster.await("the relay's answer", () -> cluster.gauge(member, "log_ends_at") >= 0);
+            }
+            Cluster.pause(ELECTION_MILLIS);
+            for (String member : members) {
+                assertThat(cluster.whyNotReady(member))
+                        .doesNotContain("put-back")
+                        .contains("some disk is another cluster's");
+            }
+            for (String member : members) {
+                for (String action : List.of("/admin/put-back", "/admin/override")) {
+                    assertThatThrownBy(() -> cluster.post(member, action, Map.of("reason", "status said so")))
+                            .hasMessageContaining("some disk is another cluster's");
+                }
+            }
+        }
+    }
+
+    private static void overrideUntilOneLeads(Cluster cluster) {
+        cluster.await("a leader", () -> {
+            cluster.names().stream()
+                    .filter(member -> cluster.whyNotReady(member).contains("an operator: only"))
+                    .forEach(member -> cluster.ask(member, "/admin/override", Map.of("reason", "two disks lost")));
+            return !cluster.leaders().isEmpty();
+        });
     }
 
     private static void expectItNotToLead(Cluster cluster) {

@@ -23,7 +23,6 @@ import meridian.sequencer.intake.Intake;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.peer.Lives;
-import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
@@ -138,7 +137,11 @@ public final class Consensus implements Duty {
                     Math.max(raft.stampAtOpeningNanos(), applier.stampNanos()));
             relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
-            guard.consider(own, survey.reportsSince(openedNanos));
+            peers.strangers().onVoters(own.membership().voters());
+            // A foreign disk would be counted as one that has its data, and its log might become the floor.
+            if (!peers.strangers().offerItSeveral()) {
+                guard.consider(own, survey.reportsSince(openedNanos));
+            }
             backlog.review(own, survey.reportsSince(Math.max(openedNanos, nowNanos - FRESH_NANOS)));
             watch.standIfFittest(own, survey::reportsSince, nowNanos);
             watch.logIfOverdue(own, survey::reportsSince, nowNanos);
@@ -227,15 +230,18 @@ public final class Consensus implements Duty {
                 .flatMap(RelayCheck.Finding::shortfall)
                 .map(text -> "; " + text)
                 .orElse("");
-        return whatItWaitsFor().or(this::whatItHasMissed).map(reason -> strangers() + reason + shortfall);
+        // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
+        Optional<String> doubt = peers.strangers().doubt();
+        return whatItWaitsFor()
+                .or(this::whatItHasMissed)
+                .map(reason -> doubt.map(why -> guard.isTrusted() ? why + "; " + reason : why)
+                        .orElse(reason + shortfall));
     }
 
-    private String strangers() {
-        List<Integer> ids = peers.all().stream()
-                .filter(Peer::hasAnotherHistory)
-                .map(Peer::id)
-                .toList();
-        return ids.isEmpty() ? "" : "sequencers " + ids + " have another history, so some disk is another cluster's; ";
+    private void requireOneHistory() {
+        peers.strangers().doubt().ifPresent(why -> {
+            throw new IllegalStateException(why + ". Settle that first, as the runbook for a lost quorum says");
+        });
     }
 
     private Optional<String> whatItHasMissed() {
@@ -277,6 +283,7 @@ public final class Consensus implements Duty {
         if (ratis == null) {
             throw new IllegalStateException("the Raft log is not open yet");
         }
+        requireOneHistory();
         return guard.override(
                 report(ratis, Fingerprints.NO_INDEX, raft.settledLives()), survey.reportsSince(openedNanos));
     }
@@ -309,6 +316,7 @@ public final class Consensus implements Duty {
     }
 
     private RelayCheck.Finding requireBestLogShortOfARelay() throws IOException {
+        requireOneHistory();
         int self = node.config().id();
         Position last = raft.last();
         RelayCheck.Finding finding = relays.findingFor(last)

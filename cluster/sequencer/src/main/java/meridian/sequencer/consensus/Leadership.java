@@ -73,7 +73,10 @@ public final class Leadership implements ReplicatedLog {
     public long leadingTerm() {
         RatisServer ratis = raft.server();
         long term = ratis == null || handingOver.get() ? NOT_LEADING : ratis.readyLeaderTerm();
-        return term != NOT_LEADING && guard.isTrusted() && venueClock.isSet() && !peers.mayBeOutnumbered()
+        return term != NOT_LEADING
+                        && guard.isTrusted()
+                        && venueClock.isSet()
+                        && !peers.strangers().mayOutnumberIt()
                 ? term
                 : NOT_LEADING;
     }

@@ -35,7 +35,7 @@ public final class Peer implements LinkHandler {
 
     private long ownLife;
     private volatile long origin = Origin.UNKNOWN;
-    private volatile boolean tried;
+    private volatile boolean greeted;
     private long lastCall;
     private long nowNanos;
     private long heardNanos;
@@ -65,9 +65,13 @@ public final class Peer implements LinkHandler {
         return roll.origin().differsFrom(origin);
     }
 
-    /** Also until the first attempt to greet it has ended, one way or the other. For any thread. */
+    /** Also until it has answered a greeting. For any thread. */
     boolean mayHaveAnotherHistory() {
-        return !tried || hasAnotherHistory();
+        return !greeted || hasAnotherHistory();
+    }
+
+    long origin() {
+        return origin;
     }
 
     /** This member is about to go on from that peer's checkpoint. For any thread. */
@@ -111,7 +115,6 @@ public final class Peer implements LinkHandler {
             link = network.connect(address, Wire.PEER, this);
             heardNanos = nowNanos;
         } else if (link != null && link.isOverdue(nowNanos - heardNanos, SILENCE_NANOS)) {
-            tried = true;
             hangUp("silent");
         } else if (isOutdated()) {
             hangUp("outbid");
@@ -146,7 +149,7 @@ public final class Peer implements LinkHandler {
     private void onGreeted(ByteBuffer answer) {
         Lives theirs = Lives.decode(answer);
         origin = answer.remaining() < Long.BYTES ? Origin.UNKNOWN : answer.getLong();
-        tried = true;
+        greeted = true;
         if (hasAnotherHistory()) {
             return; // Nothing more is said on this link, so it is given up as silent and dialled again.
         }
@@ -177,7 +180,6 @@ public final class Peer implements LinkHandler {
     @Override
     public void onClose(Link closed, String reason) {
         if (closed == link) {
-            tried = true;
             hangUp(reason);
         }
     }

@@ -26,6 +26,7 @@ public final class Peers implements LinkHandler {
     private final Network network;
     private final Roll roll;
     private final List<Peer> all;
+    private final Strangers strangers;
     private final List<Link> incoming = new ArrayList<>();
     private final Map<PeerFrame.Type, Handler> handlers = new EnumMap<>(PeerFrame.Type.class);
 
@@ -54,6 +55,7 @@ public final class Peers implements LinkHandler {
                 .filter(sequencer -> sequencer.id() != node.config().id())
                 .map(sequencer -> new Peer(sequencer.id(), sequencer.extraAddress(), network, roll, nowNanos))
                 .toList();
+        strangers = new Strangers(roll.origin(), all);
         network.listen(node.config().extraAddress(), Wire.PEER, this);
     }
 
@@ -69,16 +71,8 @@ public final class Peers implements LinkHandler {
         return all;
     }
 
-    /**
-     * Whether most of the cluster file's sequencers may have another history. A disk brings its own list of members, by which
-     * it can be a majority all alone. For any thread.
-     */
-    public boolean mayBeOutnumbered() {
-        int strangers = 0;
-        for (int i = 0; i < all.size(); i++) {
-            strangers += all.get(i).mayHaveAnotherHistory() ? 1 : 0;
-        }
-        return 2 * strangers > all.size() + 1;
+    public Strangers strangers() {
+        return strangers;
     }
 
     public Optional<Peer> find(int id) {

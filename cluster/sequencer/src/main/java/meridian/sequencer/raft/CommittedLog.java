@@ -13,7 +13,7 @@ public interface CommittedLog {
     /** Where this member's log ends, committed or not. */
     Position last();
 
-    /** False after a start, until this member's peers have shown that its disk is not an old one. */
+    /** False after a start, until this member's peers have shown that its disk is neither an old one nor another cluster's. */
     boolean isTrusted();
 
     boolean leads();

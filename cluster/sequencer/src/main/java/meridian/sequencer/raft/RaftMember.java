@@ -311,7 +311,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     @Override
     public boolean isTrusted() {
-        return server != null && guard.isTrusted();
+        return server != null && guard.isTrusted() && !peers.strangers().mayOutnumberIt();
     }
 
     public Membership membership() {
