@@ -1,6 +1,6 @@
 # K38: An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
 
@@ -22,15 +22,14 @@ All by reading, in journals 116, 144 and 191. Going back to an older binary, the
 A note that is not sequenced within 200 ms is copied to every other node but the front ends, before the action is performed, and later to those that did not answer (`ActionCopies`). Each offers its copy back once a second
 until the node says that it is sequenced. The node sends it under the same submitter, so it is numbered once. A note that came back says who kept it, since it rests on that node's word.
 
-That leaves a node that reaches no other from the action until it loses its disk. Some actions are what brings a quorum back, and must work on such a node. Its own disk is then the only place for the record,
-so the loss can be ruled out only by refusing those actions.
+That left a node that reaches no other from the action until it loses its disk. Such a node now refuses the action: it acts only once the note is sequenced or on the disk of another machine.
+A neighbour's copy counts only in a cluster that has no other machine. The actions that bring a quorum back need other nodes to answer in any case, except `readdress`, so copies also go to the addresses in the cluster file as it is on the disk.
+The note of a refused action is still sequenced later, like that of any other that was asked for and failed.
 
 ## Test
 `NodeActionsTest`, `RewindTest`, `LostMajorityTest.aRelayThatStartsAmongRemovedMembersIsNotReady` and `DeletionOrderTest`, which all failed before. There are no reproductions.
 `NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum` failed before the copies were made. `ActionCopiesTest` has them with keys, and who may hand one back.
+Its `aNodeThatReachesNobodyDoesNotAct` and `aCopyOnItsOwnMachineIsNotEnoughWhereThereIsAnother` failed before actions were refused.
 
 ## Cost
-An action waits for its note to be sequenced, or else for up to 1.2 s more. The admin port has two paths for other nodes. Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
-
-## Still open
-The record of an operator's action is lost if its node reaches no other node from then until it loses its disk; the action itself takes effect. `ActionCopiesTest.theNoteOfANodeThatReachedNobodyOutlivesItsDisk`
+An action waits for its note to be sequenced, or else for up to 1.2 s more, and is refused after about 5 s. So the nodes of a machine that is cut off from all the others cannot be drained, and the last machine left needs a node on a second before `override`, `put-back` or `accept-state`. The admin port has two paths for other nodes. Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.

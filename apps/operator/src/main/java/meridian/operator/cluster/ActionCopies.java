@@ -5,25 +5,30 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.operator.OperatorException;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.platform.config.ConfigException;
 import meridian.platform.node.LiveNode;
 import meridian.stream.ingress.ActionRecorder;
 import meridian.stream.ingress.ActionRecorder.Note;
 
 /**
- * Lets the record of an action outlive its node's disk. One that is not sequenced at once is copied to the other nodes before the
- * action is performed. Each offers its copy back until the node, perhaps on a new disk, says that it is in the sequence. Front
+ * Lets the record of an action outlive its node's disk. One that is not sequenced at once is copied to the other nodes, and the
+ * action is refused unless another machine then has it. Each offers its copy back until the node, perhaps on a new disk, says that it is in the sequence. Front
  * ends face strangers, and so are trusted with no other node's notes.
  */
 public final class ActionCopies {
@@ -34,16 +39,21 @@ public final class ActionCopies {
 
     private static final long SEQUENCE_PATIENCE_MILLIS = 200;
     private static final long COPY_PATIENCE_MILLIS = 1_000;
+    /** For the first copy on another machine, which may be starting or busy. */
+    private static final long LAST_PATIENCE_MILLIS = 4_000;
+
     private static final long ROUND_MILLIS = 1_000;
     private static final int MOST_KEPT_FOR_EACH = 1_024;
 
     private final LiveNode node;
     private final ActionRecorder recorder;
     private final Path directory;
+    private final Supplier<ClusterConfig> fileOnDisk;
     private final AtomicBoolean handingBack = new AtomicBoolean();
     private volatile ClusterConfig cluster;
 
-    private ActionCopies(LiveNode node) {
+    private ActionCopies(LiveNode node, Supplier<ClusterConfig> fileOnDisk) {
+        this.fileOnDisk = fileOnDisk;
         this.node = node;
         recorder = ActionRecorder.start(node);
         directory = node.config().directory().resolve("action-copies");
@@ -51,8 +61,8 @@ public final class ActionCopies {
     }
 
     /** Starts to record this node's actions, and to keep those of others. Blocks on the disk. */
-    public static ActionCopies start(LiveNode node) {
-        ActionCopies copies = new ActionCopies(node);
+    public static ActionCopies start(LiveNode node, Supplier<ClusterConfig> fileOnDisk) {
+        ActionCopies copies = new ActionCopies(node, fileOnDisk);
         node.admin().recordActionsWith(copies::record);
         node.admin().peerAction(TAKE_BACK, copies::takeBack);
         if (!node.config().isFrontEnd()) {
@@ -70,24 +80,65 @@ public final class ActionCopies {
     private void record(String operator, String action) {
         Note note = recorder.record(operator, action);
         await(note.sequenced(), SEQUENCE_PATIENCE_MILLIS);
-        if (!note.sequenced().isDone()) {
-            await(
-                    CompletableFuture.allOf(cluster.nodes().stream()
-                            .filter(other -> !other.isFrontEnd()
-                                    && other.id() != node.config().id())
-                            .map(keeper -> leaveWith(keeper.id(), note))
-                            .toArray(CompletableFuture[]::new)),
-                    COPY_PATIENCE_MILLIS);
+        if (!note.sequenced().isDone() && !copy(note)) {
+            throw new OperatorException("nothing was done, since no other machine could be given the record of it."
+                    + " Start a sequencer, relay or replica on one, or mend the way there");
         }
     }
 
+    /** Returns whether the note is as safe as this cluster can make it. Its nodes may all share one machine. */
+    private boolean copy(Note note) {
+        ClusterConfig newest = newestFile();
+        List<NodeConfig> keepers = newest.nodes().stream().filter(this::mayKeep).toList();
+        boolean oneMachine = keepers.stream().allMatch(this::isNeighbour);
+        CompletableFuture<Void> safe = note.sequenced().copy();
+        Consumer<NodeConfig> onKept = keeper -> {
+            if (oneMachine || !isNeighbour(keeper)) {
+                safe.complete(null);
+            }
+        };
+        List<CompletableFuture<Void>> tries = new ArrayList<>();
+        cluster.nodes().stream()
+                .filter(this::mayKeep)
+                .forEach(keeper -> tries.add(leaveWith(() -> cluster.node(keeper.id()), note, onKept)));
+        // If all the others have moved, the action that says so must still be possible.
+        keepers.stream()
+                .filter(keeper -> !cluster.nodes().contains(keeper))
+                .forEach(moved -> tries.add(leaveWith(() -> Optional.of(moved), note, onKept)));
+        await(CompletableFuture.allOf(tries.toArray(CompletableFuture[]::new)), COPY_PATIENCE_MILLIS);
+        if (!keepers.isEmpty()) {
+            await(safe, LAST_PATIENCE_MILLIS);
+        }
+        return safe.isDone() || keepers.isEmpty();
+    }
+
+    private ClusterConfig newestFile() {
+        try {
+            return fileOnDisk.get();
+        } catch (ConfigException unreadable) {
+            return cluster;
+        }
+    }
+
+    private boolean mayKeep(NodeConfig other) {
+        return !other.isFrontEnd() && other.id() != node.config().id();
+    }
+
+    private boolean isNeighbour(NodeConfig other) {
+        return other.host().equals(node.config().host());
+    }
+
     /** Completes after the first try. Further tries follow for as long as the note is not sequenced. */
-    private CompletableFuture<Void> leaveWith(int keeperId, Note note) {
+    private CompletableFuture<Void> leaveWith(
+            Supplier<Optional<NodeConfig>> whereItIs, Note note, Consumer<NodeConfig> onKept) {
         return CompletableFuture.runAsync(
                 () -> {
-                    if (!note.sequenced().isDone()
-                            && tell(keeperId, KEEP, note.message()).isEmpty()) {
-                        afterARound(() -> leaveWith(keeperId, note));
+                    if (!note.sequenced().isDone()) {
+                        Optional<NodeConfig> keeper = whereItIs.get();
+                        tell(keeper, KEEP, note.message())
+                                .ifPresentOrElse(
+                                        kept -> keeper.ifPresent(onKept),
+                                        () -> afterARound(() -> leaveWith(whereItIs, note, onKept)));
                     }
                 },
                 node.background());
@@ -129,7 +180,7 @@ public final class ActionCopies {
         try {
             byte[] note = read(file);
             ActionRecorder.requestedAt(note);
-            return tell(ownerOf(file), TAKE_BACK, note)
+            return tell(cluster.node(ownerOf(file)), TAKE_BACK, note)
                             .filter(answer -> answer.path(SEQUENCED).asBoolean())
                             .isPresent()
                     && file.delete();
@@ -146,8 +197,7 @@ public final class ActionCopies {
     }
 
     /** Nothing if the other node is silent or refuses. */
-    private Optional<JsonNode> tell(int otherId, String action, byte[] note) {
-        Optional<NodeConfig> other = cluster.node(otherId);
+    private Optional<JsonNode> tell(Optional<NodeConfig> other, String action, byte[] note) {
         Map<String, String> parameters = Map.of(NOTE, HexFormat.of().formatHex(note));
         try {
             return other.isEmpty()

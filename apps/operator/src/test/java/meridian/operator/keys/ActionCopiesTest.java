@@ -7,10 +7,12 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -19,6 +21,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
+import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.Envelope;
@@ -30,11 +33,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No sequencer runs, so every action's note has to wait. */
 class ActionCopiesTest {
-    private ClusterConfig cluster;
+    private final AtomicInteger drains = new AtomicInteger();
+    private volatile ClusterConfig cluster;
     private LiveNode relay;
     private LiveNode frontEnd;
 
@@ -49,7 +52,7 @@ class ActionCopiesTest {
                 .build();
         KeyMaker.makeMissing(cluster, List.of(AdminClient.operatorName()));
         frontEnd = start("orders-1");
-        frontEnd.admin().action("drain", parameters -> Map.of());
+        frontEnd.admin().action("drain", parameters -> Map.of("drains", drains.incrementAndGet()));
     }
 
     @AfterEach
@@ -58,8 +61,8 @@ class ActionCopiesTest {
     }
 
     @Test
-    void aNodeThatWasDownGetsItsCopyLaterAndHandsItBackToAnEmptyDisk() throws IOException {
-        drain();
+    void aNodeThatWasDownGetsItsCopyLaterAndHandsItBackToAnEmptyDisk() {
+        assertThatThrownBy(this::drain).hasMessageContaining("nothing was done");
         relay = start("relay-1");
         KeyedVenue.await("a copy", () -> !filesIn(relay, "action-copies").isEmpty());
 
@@ -117,17 +120,42 @@ class ActionCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K38: a node that reaches no other has only its own disk for an action's record",
-            withExceptions = AssertionError.class)
-    void theNoteOfANodeThatReachedNobodyOutlivesItsDisk() throws IOException {
+    void aNodeThatReachesNobodyDoesNotAct() {
+        assertThatThrownBy(this::drain).hasMessageContaining("nothing was done");
+        assertThat(drains).hasValue(0);
+    }
+
+    @Test
+    void theNoteOfAnActionThatWasPerformedOutlivesItsDisk() throws IOException {
+        relay = start("relay-1");
         drain();
 
         replaceTheFrontEndsDisk();
-        relay = start("relay-1");
 
-        assertThat(hasItsNote(frontEnd) || !filesIn(relay, "action-copies").isEmpty())
-                .isTrue();
+        assertThat(drains).hasValue(1);
+        assertThat(filesIn(relay, "action-copies")).hasSize(1);
+        KeyedVenue.await("the note to be back", () -> hasItsNote(frontEnd));
+    }
+
+    /** The other machine is known only from the file on the disk, as it is before {@code readdress}. */
+    @Test
+    void aCopyOnItsOwnMachineIsNotEnoughWhereThereIsAnother() throws IOException {
+        relay = start("relay-1");
+        Path file = cluster.node("relay-1").orElseThrow().directory().resolveSibling("moved.toml");
+        ClusterFile.write(cluster, file);
+        Files.writeString(
+                file,
+                Files.readString(file).replaceFirst("(?s)(?<before>\"gateway-1\".*?)127.0.0.1", "${before}127.0.0.2"));
+        cluster = ClusterFile.read(file);
+        KeyMaker.makeMissing(cluster, List.of(AdminClient.operatorName()));
+
+        assertThatThrownBy(this::drain).hasMessageContaining("nothing was done");
+        assertThat(drains).hasValue(0);
+
+        try (LiveNode elsewhere = start("gateway-1")) {
+            drain();
+            assertThat(filesIn(elsewhere, "action-copies")).isNotEmpty();
+        }
     }
 
     private NodeConfig sequencer() {
@@ -155,7 +183,7 @@ class ActionCopiesTest {
 
     private LiveNode start(String name) {
         LiveNode node = LiveNode.embedded(cluster, name);
-        ActionCopies.start(node);
+        ActionCopies.start(node, () -> cluster);
         return node;
     }
 

@@ -77,7 +77,7 @@ public final class AdminRegistry implements Admin {
         publicViewsByPath.put("/view/" + name, view);
     }
 
-    /** The recorder is given each operator's name and action before it is performed. Injected faults are only logged. */
+    /** The recorder is given each operator's name and action before it is performed, and refuses it by throwing. Injected faults are only logged. */
     public void recordActionsWith(BiConsumer<String, String> recorder) {
         actionRecorder = recorder;
     }

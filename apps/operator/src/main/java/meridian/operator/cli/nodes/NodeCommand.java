@@ -89,7 +89,7 @@ public final class NodeCommand extends ClusterCommand {
         }
         node.onStop(DirectoryInUse.mark(config.directory()));
         StopClaims.serve(node);
-        ActionCopies actions = ActionCopies.start(node);
+        ActionCopies actions = ActionCopies.start(node, () -> ClusterFile.read(target.file()));
         Console.serve(cluster, node);
         node.admin().action("readdress", parameters -> readdress(node, actions, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
