@@ -83,6 +83,29 @@ class EraseTest {
         assertThat(up.output()).contains("is already there");
     }
 
+    /** With no risk replica, the example venue gets as far as its deposits. */
+    @Test
+    void aFirstUpThatFailsKeepsWhatWasConfirmed() {
+        Path fresh = home.resolve("fresh");
+        try {
+            Shell.Result up =
+                    Shell.on(fresh, "up --base-port 0 --nodes sequencer=1,relay=1,matching=1,frontend=1,risk=0");
+
+            assertThat(up.status()).as(up.output()).isNotZero();
+            assertThat(fresh.resolve("sequencer-1")).as(up.output()).isNotEmptyDirectory();
+            assertThat(Shell.run(
+                                    "replay",
+                                    "--files",
+                                    fresh.resolve("sequencer-1/stream").toString())
+                            .output())
+                    .contains("Deposit");
+            assertThat(up.output()).contains("down --erase");
+        } finally {
+            Shell.on(fresh, "down --erase");
+        }
+        assertThat(fresh).doesNotExist();
+    }
+
     @Test
     void aRunningClusterIsFoundThroughALink() throws IOException {
         start();

@@ -15,6 +15,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import org.junit.jupiter.api.AfterAll;
@@ -187,6 +188,29 @@ class VenueCommandsTest {
                 .contains("TooManyIcebergs");
         assertThat(cluster.venue().<Integer>query(client -> client.account(23).maxIcebergs()))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void anEmptyListOfBooksIsNotAllOfThem() {
+        assertThat(refusal("activate 1 --books ,")).contains("names no book");
+        assertThat(refusal("rollback 1 --books ,")).contains("names no book");
+    }
+
+    @Test
+    void aRollbackKnowsOfTheSwitchBeforeItAlthoughAFrontEndIsBehind() throws IOException {
+        NodeConfig queries = cluster.cluster().node("queries-1");
+        try (OldAnswers behind = new OldAnswers(queries.serviceAddress())) {
+            int port = queries.port() + behind.port() - queries.serviceAddress().getPort();
+            Path file = Files.writeString(
+                    cluster.directory().resolve("behind.toml"),
+                    Files.readString(cluster.clusterFile())
+                            .replace("port = " + queries.port() + "\n", "port = " + port + "\n"));
+            succeed("activate 1 --books BTC-PERP");
+            assertThat(Shell.on(file, "rollback --books BTC-PERP").output()).contains("nothing to roll back");
+            succeed("activate 2 --books BTC-PERP");
+
+            assertThat(Shell.succeed(file, "rollback --books BTC-PERP")).contains("switched to rules 1");
+        }
     }
 
     private void openTrader(int id) {

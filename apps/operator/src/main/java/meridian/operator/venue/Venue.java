@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.OperatorClient;
@@ -48,6 +49,13 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
         try (OperatorClient operator = operator()) {
             return outcome(request.apply(operator)).sequence();
         }
+    }
+
+    /** A number beyond all that had been confirmed to anybody before the call: that of a login, which ends the session's last. */
+    public long presentSequence() {
+        AtomicLong newest = new AtomicLong();
+        trader(response -> newest.set(response.sequence())).close();
+        return newest.get();
     }
 
     public <T> T query(Function<QueryClient, T> question) {

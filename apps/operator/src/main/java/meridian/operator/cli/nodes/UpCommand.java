@@ -148,7 +148,13 @@ public final class UpCommand extends ClusterCommand {
             }
             return cluster;
         } catch (RuntimeException e) {
-            cluster.erase(); // All of it was made just now, and half a venue would only puzzle the next 'up'.
+            // Somebody else may have used it meanwhile, and been told that a deposit was saved.
+            try (cluster) {
+                cluster.stop();
+            }
+            out().printf(
+                            "The cluster in %s is unfinished, and has been stopped. 'meridian down --erase' deletes it, so that 'up' can begin again.%n",
+                            cluster.directory());
             throw e;
         }
     }

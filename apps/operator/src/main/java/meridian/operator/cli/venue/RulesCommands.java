@@ -25,17 +25,25 @@ public final class RulesCommands {
                 split = ",",
                 paramLabel = "INSTRUMENT",
                 description = "Only these. Default: all, and future listings.")
-        List<String> books = List.of();
+        private List<String> named;
+
+        /** Empty for all. A script whose list came out empty must not switch the whole venue. */
+        List<String> books() {
+            if (named != null && named.isEmpty()) {
+                throw new OperatorException("--books names no book; leave it out to switch them all");
+            }
+            return named == null ? List.of() : named;
+        }
 
         int[] bookIds() {
-            return books.stream()
+            return books().stream()
                     .mapToInt(book -> Catalogue.instrumentId(venue(), book))
                     .toArray();
         }
 
         int switchTo(int rules) {
             int[] ids = bookIds();
-            String which = books.isEmpty() ? "All books" : String.join(", ", books);
+            String which = books().isEmpty() ? "All books" : String.join(", ", books());
             try {
                 return request(which + " switched to rules " + rules, operator -> operator.activate(rules, ids));
             } catch (RejectedException e) {
@@ -89,13 +97,18 @@ public final class RulesCommands {
             return switchTo(rules == null ? newestInUse() - 1 : rules);
         }
 
+        /** A front end that is behind would not know of a switch that has just been confirmed. */
         private int newestInUse() {
-            Catalogue catalogue = Catalogue.of(venue());
+            List<String> books = books();
+            long now = venue().presentSequence();
+            Catalogue catalogue =
+                    new Catalogue(venue().query(client -> client.atLeast(now).reference()));
             List<Instrument> chosen = books.isEmpty()
                     ? catalogue.reference().instruments()
                     : books.stream().map(catalogue::instrument).toList();
-            int forNewListings =
-                    books.isEmpty() ? venue().query(QueryClient::venue).rules() : 1;
+            int forNewListings = books.isEmpty()
+                    ? venue().query(client -> client.atLeast(now).venue()).rules()
+                    : 1;
             int newest = chosen.stream().mapToInt(Instrument::rules).reduce(forNewListings, Math::max);
             if (newest <= 1) {
                 throw new OperatorException("these books are on the first rules; there is nothing to roll back");
