@@ -33,7 +33,9 @@ Each way out gives up something else:
 
 A review found that the argument holds, but covers less than the bug. It needs B to go down without a word, and everything that B keeps through a reboot to be able to go back.
 
-- An orderly reboot is different. B could tell A, as its last act, where its term and log end and that this life is over. Its next life takes no part until A has answered it, so the second history cannot happen, and A could vouch for the disk. That is only unbuilt: nobody has tried it, or added it to the model.
+- An orderly reboot is different. B could tell A, as its last act, where its term and log end and that this life is over. Its next life takes no part until A has answered it, so the second history cannot happen, and A could vouch for the disk. That has been weighed and left unbuilt, because it is neither small nor plainly safe.
+  B would have to close its log before its last word and hold up the shutdown until A had it. A would have to forget that word before any later life of B could acknowledge anything, also a life that A never hears: with five members, or during a change of members, B can rejoin without A.
+  A word that is kept too long vouches for an old disk, which loses acknowledged orders, where today only time is lost. And `drain` already refuses an orderly stop of B while C is dead.
 - So is a machine with a counter that no backup restores, such as a TPM's, and a layout with most witnesses on machines of their own, which could say that no client has heard of anything more. Neither has been tried.
 
 So the remedies remain five sequencers, an empty replacement for the dead one, or the runbook's override, in which an operator supplies the one missing fact: that the disk is not a copy.
@@ -48,4 +50,4 @@ None.
 
 ## Still open
 
-With one sequencer of three dead, rebooting the machine of another stops trading until the dead one returns or an operator acts, because nobody else can show that the rebooted disk is not an old one. For a reboot without warning no safe fix exists; for an orderly one, none has been tried. Nothing is lost, and five sequencers do not have the problem with one dead (`NoSpareTest.aMachineRebootsWhileAnotherIsDead`).
+With one sequencer of three dead, rebooting the machine of another stops trading until the dead one returns or an operator acts, because nobody else can show that the rebooted disk is not an old one. For a reboot without warning no safe fix exists; for an orderly one, none that is plainly safe is known. Nothing is lost, and five sequencers do not have the problem with one dead (`NoSpareTest.aMachineRebootsWhileAnotherIsDead`).
