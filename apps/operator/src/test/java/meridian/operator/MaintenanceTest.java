@@ -1,18 +1,24 @@
 package meridian.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import org.junit.jupiter.api.AfterAll;
@@ -21,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -152,9 +157,6 @@ class MaintenanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S14: a node that was silent keeps its copy of the claim",
-            withExceptions = AssertionError.class)
     void aClaimEndsAlthoughAnotherNodeWasSilentJustThen() throws IOException {
         succeed("drain matching-3");
         cluster.process("matching-3").kill();
@@ -221,6 +223,68 @@ class MaintenanceTest {
         succeed("await-ready matching-3");
         succeed("drain matching-3");
         succeed("drain --undo matching-3");
+    }
+
+    @Test
+    void theDrainOfANodeThatIsDownCanBeUndoneAndStaysSo() {
+        succeed("drain matching-3");
+        cluster.process("matching-3").kill();
+        try {
+            assertThat(succeed("drain --undo matching-3")).contains("has ended", "does not answer");
+        } finally {
+            cluster.start("matching-3");
+        }
+
+        cluster.awaitReady(PATIENCE);
+        assertThat(Shell.on(cluster.directory(), "ready-to-stop matching-2").output())
+                .doesNotContain("has been drained");
+    }
+
+    /** That one answers until it is first told to do something. */
+    @Test
+    void aDrainGoesOnWithoutANodeThatStopsJustAsItIsTold() throws IOException {
+        NodeConfig bystander = cluster.cluster().node("snapshotter-1");
+        byte[] status = cluster.cluster().status(bystander).json().toString().getBytes(UTF_8);
+        AtomicBoolean stopped = new AtomicBoolean();
+        HttpServer standIn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        standIn.createContext("/", exchange -> {
+            try (exchange) {
+                stopped.compareAndSet(false, exchange.getRequestMethod().equals("POST"));
+                if (!stopped.get()) {
+                    exchange.sendResponseHeaders(200, status.length);
+                    exchange.getResponseBody().write(status);
+                }
+            }
+        });
+        standIn.start();
+        int port = bystander.port()
+                + standIn.getAddress().getPort()
+                - bystander.adminAddress().getPort();
+        try {
+            Shell.succeed(
+                    Files.writeString(
+                            cluster.directory().resolve("other.toml"),
+                            Files.readString(cluster.clusterFile())
+                                    .replace("port = " + bystander.port() + "\n", "port = " + port + "\n")),
+                    "drain matching-3");
+        } finally {
+            standIn.stop(0);
+        }
+
+        assertThat(stopped).isTrue();
+        assertThat(refusal("ready-to-stop matching-2")).contains("matching-3: has been drained");
+    }
+
+    @Test
+    void theWitnessesAreNotChangedToASetThatNeedsADrainedOne() {
+        succeed("drain matching-3");
+        Shell.Result change = Shell.on(cluster.directory(), "witness --remove matching-1 --fewer-than-three");
+        succeed("drain --undo matching-3");
+        if (change.status() == 0) {
+            eventually("witness --add matching-1");
+        }
+
+        assertThat(change.output()).contains("only 1 of the 2 witnesses", "matching-3: has been drained");
     }
 
     /** A cluster file in which these nodes have ports where nothing listens. */

@@ -36,6 +36,10 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                         consensus.time().venueClock().ownErrorNanos()));
         admin.counter("rebuilds", "How often it has replayed after disagreeing with its peers", applier::rebuilds);
         admin.gauge("voters", "How many sequencers vote", () -> memberNames().size());
+        admin.gauge(
+                "members_changing",
+                "1 while this leader takes the members towards an operator's set",
+                () -> consensus.leadership().members().isUnderWay() ? 1 : 0);
         admin.fact("fences", applier::fences);
         admin.gauge(
                 "sealed",

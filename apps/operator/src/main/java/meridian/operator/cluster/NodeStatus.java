@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
@@ -18,6 +19,13 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
                 .map(status ->
                         status.texts("witnesses").stream().map(Integer::valueOf).toList())
                 .orElse(List.of());
+    }
+
+    /** To follow a sentence: why each of these is not ready, if it is not. */
+    public static String troubles(List<NodeStatus> statuses) {
+        return statuses.stream()
+                .flatMap(status -> status.whyNotReady().map(reason -> "; " + status.name() + ": " + reason).stream())
+                .collect(Collectors.joining());
     }
 
     /** What it said, or as much of the same form as can be said for it. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,7 @@ final class ClaimFile {
         } catch (NoSuchFileException none) {
             return List.of();
         } catch (IOException unreadable) {
-            return Files.exists(file) ? List.of("unknown") : List.of();
+            return Files.exists(file) ? List.of("unknown-" + UUID.randomUUID()) : List.of();
         }
     }
 

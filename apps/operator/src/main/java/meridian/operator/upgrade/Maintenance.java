@@ -4,10 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -23,7 +22,16 @@ public record Maintenance(Cluster cluster, Duration patience) {
     private static final long LONGEST_BACK_OFF_MILLIS = 500;
 
     public StopSafety safety() {
-        return new StopSafety(cluster.statuses(cluster.config().nodes()));
+        return new StopSafety(claimant().statuses());
+    }
+
+    private Claimant claimant() {
+        return new Claimant(cluster);
+    }
+
+    /** What every node says, but none is ready that has been drained, or whose last relay has: it may stop at any moment. */
+    public static List<NodeStatus> onceTheDrainedHaveStopped(Cluster cluster) {
+        return StopClaims.asIfStopped(node -> true, new Claimant(cluster).statuses());
     }
 
     /** As it must be judged by whoever wants to stop this node, who cannot count on any that others are about to stop. */
@@ -36,17 +44,23 @@ public record Maintenance(Cluster cluster, Duration patience) {
      * fails, the node is put back in service.
      */
     public void drain(NodeConfig node) {
-        drain(node, UUID.randomUUID().toString());
+        drain(node, "drain");
     }
 
-    void drain(NodeConfig node, String claimant) {
+    /** @param purpose begins the name of each claim that it makes */
+    void drain(NodeConfig node, String purpose) {
+        String own = purpose + "-" + UUID.randomUUID() + "-";
+        AtomicInteger attempts = new AtomicInteger();
         try {
-            Await.until("the cluster to do without " + node.name(), patience, () -> claimUnlessNeeded(node, claimant));
+            Await.until(
+                    "the cluster to do without " + node.name(),
+                    patience,
+                    () -> claimUnlessNeeded(node, own + attempts.incrementAndGet()));
             moveWorkFrom(node);
             Await.until(node.name() + " to be ready to stop", patience, () -> whyNotReadyToStop(node));
         } catch (OperatorException failure) {
             try {
-                endClaims(safety().statuses(), node, Map.of(StopClaims.BY, claimant));
+                claimant().end(by -> by.startsWith(own));
             } catch (OperatorException alsoFailed) {
                 throw new OperatorException(
                         failure.getMessage() + "; and it may still be drained: " + alsoFailed.getMessage(), failure);
@@ -55,16 +69,24 @@ public record Maintenance(Cluster cluster, Duration patience) {
         }
     }
 
-    /** Puts a drained node back in service, whoever drained it. */
-    public void undrain(NodeConfig node) {
-        withdrawFromOthers(safety().statuses(), node, Map.of());
-        withdraw(node, Map.of());
+    /** Ends the drain of a node, whoever drained it. Returns whether the node answered, and so is back in service. */
+    public boolean undrain(NodeConfig node) {
+        List<NodeStatus> all = safety().statuses();
+        List<String> claims = StopClaims.on(node, all).toList();
+        boolean answered = statusOf(node, all).answered();
+        if (claims.isEmpty() && !answered) {
+            throw new OperatorException(node.name() + " does not answer, and no other node knows of a drain of it");
+        }
+        claimant().end(claims::contains);
+        if (answered) {
+            claimant().reopen(node);
+        }
+        return answered;
     }
 
-    /** Ends all claims of one who has stopped what it meant to. */
-    void endClaimsBy(String claimant) {
-        List<NodeStatus> all = safety().statuses();
-        all.forEach(status -> endClaims(all, status.node(), Map.of(StopClaims.BY, claimant)));
+    /** Ends all claims made for a purpose that has been served. */
+    void endClaimsBy(String purpose) {
+        claimant().end(by -> by.startsWith(purpose));
     }
 
     /**
@@ -78,70 +100,57 @@ public record Maintenance(Cluster cluster, Duration patience) {
                 return status.whyNotReady();
             }
             List<NodeStatus> all = safety().statuses();
-            NodeStatus own = all.get(cluster.config().nodes().indexOf(node));
+            NodeStatus own = statusOf(node, all);
             Optional<String> whyNot = Await.unless(
                             !StopClaims.awaitsRestart(own, all), "it " + StopClaims.explanation(own))
                     .or(own::whyNotReady);
-            if (whyNot.isEmpty()) {
-                endClaims(all, node, Map.of(StopClaims.OLDER_THAN, Long.toString(own.number(StopClaims.AGE))));
+            List<String> claims = StopClaims.on(node, all).toList();
+            if (whyNot.isEmpty() && !claims.isEmpty()) {
+                claimant().end(claims::contains);
             }
             return whyNot;
         });
     }
 
-    private void endClaims(List<NodeStatus> all, NodeConfig node, Map<String, String> which) {
-        withdrawFromOthers(all, node, which);
-        if (all.stream().anyMatch(status -> status.node().equals(node) && StopClaims.isClaimed(status))) {
-            withdraw(node, which);
-        }
-    }
-
-    private Optional<String> claimUnlessNeeded(NodeConfig node, String claimant) {
-        Optional<String> needed = whyNotToClaim(node, claimant);
+    private Optional<String> claimUnlessNeeded(NodeConfig node, String by) {
+        Optional<String> needed = whyNotToClaim(node, by, safety().statuses());
         if (needed.isPresent()) {
             return needed;
         }
-        Map<String, String> by = Map.of(StopClaims.BY, claimant);
-        boolean onItsDisk = cluster.status(node).answered()
-                && cluster.action(node, StopClaims.CLAIM, by)
-                        .path(StopClaims.ON_DISK)
-                        .asBoolean();
-        // While the node is down for its restart, only the others can tell a second command that it is taken.
-        if (!onItsDisk || !claimant.equals(StopClaims.UPGRADE)) {
-            tell(safety().statuses().stream().filter(NodeStatus::answered), node, StopClaims.CLAIM_ANOTHER, by);
-        }
-        needed = whyNotToClaim(node, claimant);
+        boolean withOthers = claimant().claim(node, by);
+        List<NodeStatus> all = safety().statuses();
+        needed = whyNotToClaim(node, by, all).or(() -> whoLacks(by, node, all).filter(why -> withOthers));
         if (needed.isPresent()) {
-            endClaims(safety().statuses(), node, by);
+            claimant().end(by::equals);
             // Two commands that saw each other's claims must not try again in step.
             Await.pause(Duration.ofMillis(ThreadLocalRandom.current().nextLong(LONGEST_BACK_OFF_MILLIS)));
         }
         return needed;
     }
 
-    /** A node has one claimant at a time, since whoever awaits it ends every claim from before its restart. */
-    private Optional<String> whyNotToClaim(NodeConfig node, String claimant) {
-        List<NodeStatus> all = safety().statuses();
-        if (StopClaims.isClaimedByAnother(node, claimant, all)) {
-            return Optional.of("it "
-                    + StopClaims.explanation(all.get(cluster.config().nodes().indexOf(node))));
+    /** A node has one claimant at a time, since whoever awaits it ends every claim from before its restart. Upgrades take turns anyway. */
+    private static Optional<String> whyNotToClaim(NodeConfig node, String by, List<NodeStatus> all) {
+        String own = by.startsWith(StopClaims.UPGRADE) ? StopClaims.UPGRADE : by.substring(0, by.lastIndexOf('-'));
+        if (StopClaims.on(node, all).anyMatch(other -> !other.startsWith(own))) {
+            return Optional.of("it " + StopClaims.explanation(statusOf(node, all)));
         }
         return new StopSafety(StopClaims.besides(node, all)).whyNeeded(node);
     }
 
-    private void withdrawFromOthers(List<NodeStatus> all, NodeConfig node, Map<String, String> which) {
-        tell(
-                all.stream().filter(keeper -> StopClaims.keepsAClaimOn(keeper, node)),
-                node,
-                StopClaims.WITHDRAW_ANOTHER,
-                which);
+    /** A second command must hear some of the nodes that this one counts on, so each of those must have the claim. */
+    private static Optional<String> whoLacks(String by, NodeConfig node, List<NodeStatus> all) {
+        return all.stream()
+                .filter(other -> other.ready() && !other.node().equals(node))
+                .filter(other -> !StopClaims.keptBy(other, node).contains(by))
+                .map(other -> other.name() + " has not taken the claim")
+                .findFirst();
     }
 
-    private void tell(Stream<NodeStatus> told, NodeConfig about, String action, Map<String, String> claimant) {
-        Map<String, String> parameters = new TreeMap<>(claimant);
-        parameters.put(StopClaims.NODE, about.name());
-        told.filter(other -> !other.node().equals(about))
-                .forEach(other -> cluster.action(other.node(), action, parameters));
+    private static NodeStatus statusOf(NodeConfig node, List<NodeStatus> all) {
+        return all.stream()
+                .filter(status -> status.node().equals(node))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void moveWorkFrom(NodeConfig node) {
@@ -163,13 +172,6 @@ public record Maintenance(Cluster cluster, Duration patience) {
             }
         }
         return safety.whyNotReadyToStop(node);
-    }
-
-    private void withdraw(NodeConfig node, Map<String, ?> claimant) {
-        NodeStatus after = new NodeStatus(node, cluster.action(node, StopClaims.WITHDRAW, claimant));
-        if (node.has(NodeRole.ORDERS) && !StopClaims.awaitsRestart(after)) {
-            cluster.action(node, "drain", Map.of("on", false));
-        }
     }
 
     /** Asks for a snapshot and returns the sequence number that it will come after. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.operator.cluster.NodeStatus;
@@ -23,17 +25,16 @@ import meridian.platform.NodeRole;
  * A node's note that somebody is about to stop it. A command claims its node first and looks at the others afterwards, so
  * of two commands at once at least one sees the other's claim. A restart does not end a claim, since it may be a crash
  * and the stop still to come: a command has to. The claim is left with all the others too, for when the node is silent or cannot write.
+ * One that is silent when the claim ends keeps its copy, so those that end it remember that they have ({@link EndedClaims}).
  */
 public final class StopClaims {
     static final String CLAIM = "claim-stop";
     static final String WITHDRAW = "withdraw-stop";
-    /** Tells one command's claim from another's on the same node. A withdrawal without it withdraws them all. */
+    /** Names a claim, and is never used for a second. So a withdrawal that arrives late ends no other. */
     static final String BY = "by";
 
-    /** The claimant of every run of an upgrade. That stops a node itself, and at once, so its claims need not be on a disk. */
+    /** How the name of an upgrade's claim begins. That stops a node itself, and at once, so its claims need not be on a disk. */
     static final String UPGRADE = "upgrade";
-    /** Limits a withdrawal to the claims that are at least this many milliseconds old. */
-    static final String OLDER_THAN = "older_than_ms";
     /** In the answer to a claim: whether the node's next process will know of it. */
     static final String ON_DISK = "on_disk";
 
@@ -41,23 +42,22 @@ public final class StopClaims {
     static final String WITHDRAW_ANOTHER = "withdraw-stop-of";
     static final String NODE = "node";
 
-    private static final String FACT = "about_to_stop";
+    static final String FACT = "about_to_stop";
     /** By each node's name, the age in milliseconds of the newest claim on it. Ages need no agreement between clocks. */
-    private static final String OTHERS = "others_about_to_stop";
+    static final String OTHERS = "others_about_to_stop";
 
     /** By each node's name, this one's included, who has a claim on it. */
-    private static final String CLAIMANTS = "stop_claimants";
+    static final String CLAIMANTS = "stop_claimants";
+
+    /** The names of the last claims that this process was told to withdraw. */
+    static final String ENDED = "ended_stop_claims";
 
     private static final String RESTARTED = "restarted_since_claimed";
     static final String AGE = "running_ms";
     private static final int MOST_KEPT_FOR_OTHERS = 1_024;
+    private static final int MOST_ENDED_KEPT = 64;
 
-    private record Claim(String node, String by, long atNanos) {
-        boolean isWithdrawnBy(Map<String, String> parameters) {
-            return by.equals(parameters.getOrDefault(BY, by))
-                    && millisSince(atNanos) >= Long.parseLong(parameters.getOrDefault(OLDER_THAN, "0"));
-        }
-    }
+    private record Claim(String node, String by, long atNanos) {}
 
     private final String name;
     private final ClaimFile file;
@@ -65,6 +65,7 @@ public final class StopClaims {
     private final List<Claim> onItself = new ArrayList<>();
 
     private final Deque<Claim> onOthers = new ArrayDeque<>();
+    private final Deque<String> ended = new ArrayDeque<>();
     private final long startNanos = System.nanoTime();
 
     private StopClaims(Node node) {
@@ -83,6 +84,7 @@ public final class StopClaims {
         admin.fact(AGE, () -> millisSince(claims.startNanos));
         admin.fact(OTHERS, claims::agesByNode);
         admin.fact(CLAIMANTS, claims::claimantsByNode);
+        admin.fact(ENDED, claims::ended);
         admin.action(CLAIM_ANOTHER, claims::claimAnother);
         admin.action(WITHDRAW_ANOTHER, claims::withdrawAnother);
     }
@@ -103,18 +105,18 @@ public final class StopClaims {
                                         ageOfClaim(keeper, status.node()).asLong() < status.number(AGE));
     }
 
-    static boolean isClaimedByAnother(NodeConfig node, String claimant, List<NodeStatus> all) {
-        for (NodeStatus keeper : all) {
-            for (JsonNode by : keeper.json().path(CLAIMANTS).path(node.name())) {
-                if (!by.asText().equals(claimant)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    /** The names of the claims on that node which this one has. */
+    static List<String> keptBy(NodeStatus keeper, NodeConfig node) {
+        List<String> names = new ArrayList<>();
+        keeper.json().path(CLAIMANTS).path(node.name()).forEach(by -> names.add(by.asText()));
+        return names;
     }
 
-    static boolean keepsAClaimOn(NodeStatus keeper, NodeConfig node) {
+    static Stream<String> on(NodeConfig node, List<NodeStatus> all) {
+        return all.stream().flatMap(keeper -> keptBy(keeper, node).stream()).distinct();
+    }
+
+    private static boolean keepsAClaimOn(NodeStatus keeper, NodeConfig node) {
         return !ageOfClaim(keeper, node).isMissingNode();
     }
 
@@ -137,8 +139,13 @@ public final class StopClaims {
 
     /** The statuses as they must be judged by whoever wants to stop this node: no other claimed node can be counted on. */
     static List<NodeStatus> besides(NodeConfig node, List<NodeStatus> statuses) {
+        return asIfStopped(other -> !other.equals(node), statuses);
+    }
+
+    /** The statuses as they will be once those of these nodes that are claimed have stopped. */
+    static List<NodeStatus> asIfStopped(Predicate<NodeConfig> these, List<NodeStatus> statuses) {
         List<NodeStatus> claimed = statuses.stream()
-                .filter(status -> !status.node().equals(node) && isClaimed(status, statuses))
+                .filter(status -> these.test(status.node()) && isClaimed(status, statuses))
                 .toList();
         return statuses.stream()
                 .map(status -> {
@@ -179,13 +186,12 @@ public final class StopClaims {
     }
 
     private Object claim(Map<String, String> parameters) {
-        Claim claim = new Claim(name, parameters.getOrDefault(BY, ""), System.nanoTime());
+        Claim claim = new Claim(name, nameIn(parameters), System.nanoTime());
         return Map.of(FACT, true, ON_DISK, change(() -> onItself.add(claim)).join());
     }
 
     private Object withdraw(Map<String, String> parameters) {
-        change(() -> onItself.removeIf(claim -> claim.isWithdrawnBy(parameters)))
-                .join();
+        change(() -> end(nameIn(parameters), onItself)).join();
         return Map.of(FACT, any(), RESTARTED, areAllEarlier());
     }
 
@@ -193,7 +199,7 @@ public final class StopClaims {
         ofClaimsOnItself.run();
         return file.write(onItself.stream()
                 .map(Claim::by)
-                .filter(by -> !by.equals(UPGRADE))
+                .filter(by -> !by.startsWith(UPGRADE))
                 .distinct()
                 .toList());
     }
@@ -213,13 +219,29 @@ public final class StopClaims {
             onOthers.removeFirst();
         }
         String node = Objects.requireNonNull(parameters.get(NODE), "name the node");
-        onOthers.addLast(new Claim(node, parameters.getOrDefault(BY, ""), System.nanoTime()));
+        onOthers.addLast(new Claim(node, nameIn(parameters), System.nanoTime()));
         return agesByNode();
     }
 
     private synchronized Object withdrawAnother(Map<String, String> parameters) {
-        onOthers.removeIf(claim -> claim.node().equals(parameters.get(NODE)) && claim.isWithdrawnBy(parameters));
+        end(nameIn(parameters), onOthers);
         return agesByNode();
+    }
+
+    private void end(String by, Collection<Claim> among) {
+        among.removeIf(claim -> claim.by().equals(by));
+        if (ended.size() == MOST_ENDED_KEPT) {
+            ended.removeFirst();
+        }
+        ended.addLast(by);
+    }
+
+    private synchronized List<String> ended() {
+        return List.copyOf(ended);
+    }
+
+    private static String nameIn(Map<String, String> parameters) {
+        return Objects.requireNonNull(parameters.get(BY), "name the claim");
     }
 
     private static long millisSince(long nanos) {

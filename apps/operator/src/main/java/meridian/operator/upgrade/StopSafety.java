@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.operator.cluster.Await;
@@ -19,6 +18,7 @@ public record StopSafety(List<NodeStatus> statuses) {
     public Optional<String> whyNeeded(NodeConfig node) {
         Predicate<NodeStatus> lost = lostWith(node);
         return whyQuorumBreaks("sequencers", sequencers(), lost)
+                .or(() -> whyMembersAreUnsure().filter(why -> node.has(NodeRole.SEQUENCER)))
                 .or(() -> whyQuorumBreaks("witnesses", witnesses(), lost))
                 .or(() -> whyARoleEnds(lost))
                 .or(() -> whyNoSnapshotIsLeft(lost))
@@ -86,6 +86,29 @@ public record StopSafety(List<NodeStatus> statuses) {
                         .filter(status -> leader.texts("members").contains(status.name()))
                         .toList())
                 .orElse(listed);
+    }
+
+    private Optional<String> whyMembersAreUnsure() {
+        return Await.unless(
+                statuses.stream().noneMatch(status -> status.number("members_changing") == 1),
+                "the sequencers' members are being changed");
+    }
+
+    /** A leader goes by who runs now. This is why a set of members would fail when those that have been drained stop. */
+    public Optional<String> whyDrainsRuleOut(List<String> members) {
+        List<NodeStatus> drained = statuses.stream()
+                .filter(status -> members.contains(status.name()) && StopClaims.isClaimed(status, statuses))
+                .toList();
+        List<String> present = sequencers().stream().map(NodeStatus::name).toList();
+        long left = statuses.stream()
+                .filter(status -> members.contains(status.name()) && !drained.contains(status))
+                .filter(status -> present.contains(status.name()) ? status.ready() : status.answered())
+                .count();
+        return drained.stream()
+                .filter(status -> !present.contains(status.name())
+                        || 2 * left <= Set.copyOf(members).size())
+                .map(status -> "those members count on " + status.name() + ", which " + StopClaims.explanation(status))
+                .findFirst();
     }
 
     /** A witness that is down cannot say that it is one, so the replica that is furthest on is asked. */
@@ -168,10 +191,7 @@ public record StopSafety(List<NodeStatus> statuses) {
     }
 
     private static String troubles(List<NodeStatus> nodes, Predicate<NodeStatus> lost) {
-        return nodes.stream()
-                .filter(lost.negate())
-                .flatMap(status -> status.whyNotReady().map(reason -> "; " + status.name() + ": " + reason).stream())
-                .collect(Collectors.joining());
+        return NodeStatus.troubles(nodes.stream().filter(lost.negate()).toList());
     }
 
     private List<NodeStatus> ofRole(NodeRole role) {

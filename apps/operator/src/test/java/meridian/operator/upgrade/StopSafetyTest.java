@@ -152,6 +152,14 @@ class StopSafetyTest {
         assertThat(nextToStop(5, waiting)).containsExactly("dropcopy-1");
     }
 
+    @Test
+    void noSequencerMayStopWhileTheMembersAreBeingChanged() {
+        json("sequencer-a").put("members_changing", 1);
+
+        assertThat(verdict("sequencer-b")).contains("being changed");
+        assertThat(verdict("orders-b")).isEqualTo("may stop");
+    }
+
     private Stream<String> nextToStop(int mostSpares, String... waiting) {
         List<NodeConfig> nodes =
                 Stream.of(waiting).map(name -> statuses.get(name).node()).toList();

@@ -59,6 +59,10 @@ public final class MemberChanges {
         }
     }
 
+    public synchronized boolean isUnderWay() {
+        return change != null && !change.isDone();
+    }
+
     boolean isStepping() {
         return step != null;
     }

@@ -9,6 +9,7 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.upgrade.Maintenance;
 import meridian.platform.admin.AdminClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -67,6 +68,12 @@ public final class SequencerCommands {
 
         /** A leader says every so often how far it has got. If it dies or hands over, the next is asked to go on. */
         private NodeStatus change(Cluster cluster, NodeStatus firstLeader) {
+            new Maintenance(cluster, Duration.ZERO)
+                    .safety()
+                    .whyDrainsRuleOut(members.stream().map(String::strip).toList())
+                    .ifPresent(why -> {
+                        throw new OperatorException(why);
+                    });
             String told = "";
             for (NodeStatus leader = firstLeader; ; leader = nextLeader(cluster)) {
                 String awaited = "an answer from " + leader.name();

@@ -9,6 +9,7 @@ import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.Maintenance;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -66,12 +67,15 @@ public final class UpgradeCommands {
 
         @Override
         int step(Maintenance maintenance, NodeConfig node) {
-            if (undo) {
-                maintenance.undrain(node);
-            } else {
+            if (!undo) {
                 maintenance.drain(node);
+                out().println(name + " is ready to stop.");
+            } else if (maintenance.undrain(node)) {
+                out().println(name + " is back in service.");
+            } else {
+                out().println("The drain of " + name + " has ended, but it does not answer."
+                        + (node.has(NodeRole.ORDERS) ? " If it wakes, repeat this to open it again." : ""));
             }
-            out().println(name + (undo ? " is back in service." : " is ready to stop."));
             return 0;
         }
     }

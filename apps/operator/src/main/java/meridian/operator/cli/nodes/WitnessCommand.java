@@ -11,6 +11,7 @@ import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.upgrade.Maintenance;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.sbe.RejectReason;
@@ -80,16 +81,21 @@ public final class WitnessCommand extends OperatorCommand {
         if (change.witness()) {
             after.add(id);
         }
-        List<Integer> ready = matching().stream()
+        List<NodeStatus> matching = Maintenance.onceTheDrainedHaveStopped(venue().cluster()).stream()
+                .filter(status -> status.node().has(NodeRole.MATCHING))
+                .toList();
+        List<Integer> ready = matching.stream()
                 .filter(NodeStatus::ready)
                 .map(status -> status.node().id())
                 .toList();
         if (change.witness() && !ready.contains(id)) {
-            throw new OperatorException(change.node().name() + " is not a matching replica that is ready");
+            throw new OperatorException(
+                    change.node().name() + " is not a matching replica that is ready" + NodeStatus.troubles(matching));
         }
         long working = after.stream().filter(ready::contains).count();
         if (working <= after.size() / 2) {
-            throw new OperatorException("only " + working + " of the " + after.size() + " witnesses would be ready");
+            throw new OperatorException("only " + working + " of the " + after.size() + " witnesses would be ready"
+                    + NodeStatus.troubles(matching));
         }
         request(
                 change.node().name() + (change.witness() ? " is a witness" : " is no longer a witness"),
