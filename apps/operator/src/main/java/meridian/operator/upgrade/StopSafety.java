@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -17,9 +18,13 @@ public record StopSafety(List<NodeStatus> statuses) {
     /** Why the others could not carry on, even if the node were drained. */
     public Optional<String> whyNeeded(NodeConfig node) {
         Predicate<NodeStatus> lost = lostWith(node);
-        return whyQuorumBreaks("sequencers", sequencers(), lost)
+        return whyQuorumBreaks("sequencers", sequencers(), voters(), lost)
                 .or(() -> whyMembersAreUnsure().filter(why -> node.has(NodeRole.SEQUENCER)))
-                .or(() -> whyQuorumBreaks("witnesses", witnesses(), lost))
+                .or(() -> whyQuorumBreaks(
+                        "witnesses",
+                        witnesses(),
+                        NodeStatus.witnessIds(statuses).size(),
+                        lost))
                 .or(() -> whyARoleEnds(lost))
                 .or(() -> whyNoSnapshotIsLeft(lost))
                 .or(() -> whySessionsHaveNoPlace(lost))
@@ -88,6 +93,12 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .orElse(listed);
     }
 
+    private int voters() {
+        return Cluster.leaderAmong(statuses)
+                .map(leader -> leader.texts("members").size())
+                .orElse(sequencers().size());
+    }
+
     private Optional<String> whyMembersAreUnsure() {
         return Await.unless(
                 statuses.stream().noneMatch(status -> status.number("members_changing") == 1),
@@ -119,12 +130,15 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .toList();
     }
 
-    private static Optional<String> whyQuorumBreaks(String kind, List<NodeStatus> members, Predicate<NodeStatus> lost) {
+    /** @param all how many there are. One that has been taken out of the cluster file still has its vote */
+    private static Optional<String> whyQuorumBreaks(
+            String kind, List<NodeStatus> listed, int all, Predicate<NodeStatus> lost) {
         long left =
-                members.stream().filter(lost.negate()).filter(NodeStatus::ready).count();
+                listed.stream().filter(lost.negate()).filter(NodeStatus::ready).count();
+        String unlisted = all > listed.size() ? "; the cluster file lacks " + (all - listed.size()) + " of them" : "";
         return Await.unless(
-                members.stream().noneMatch(lost) || left > members.size() / 2,
-                "only " + left + " of " + members.size() + " " + kind + " would be ready" + troubles(members, lost));
+                listed.stream().noneMatch(lost) || left > all / 2,
+                "only " + left + " of " + all + " " + kind + " would be ready" + troubles(listed, lost) + unlisted);
     }
 
     /** A role that runs only once has no stand-in to wait for. Orders do not depend on it, unless it is on their way. */

@@ -160,6 +160,24 @@ class StopSafetyTest {
         assertThat(verdict("orders-b")).isEqualTo("may stop");
     }
 
+    @Test
+    void aWitnessThatIsNotInTheClusterFileStillHasItsVote() {
+        cluster.replicas()
+                .forEach(replica -> json(replica.name()).withArray("witnesses").add(999));
+
+        assertThat(verdict(cluster.nodes(NodeRole.MATCHING).get(0).name()))
+                .isEqualTo("only 2 of 4 witnesses would be ready; the cluster file lacks 1 of them");
+    }
+
+    @Test
+    void andSoHasASequencer() {
+        var members = json("sequencer-a").put("leader", 1).putArray("members");
+        Stream.of("a", "b", "c", "d", "e").forEach(machine -> members.add("sequencer-" + machine));
+
+        assertThat(verdict("sequencer-b"))
+                .isEqualTo("only 2 of 5 sequencers would be ready; the cluster file lacks 2 of them");
+    }
+
     private Stream<String> nextToStop(int mostSpares, String... waiting) {
         List<NodeConfig> nodes =
                 Stream.of(waiting).map(name -> statuses.get(name).node()).toList();

@@ -26,7 +26,10 @@ public final class WitnessCommand extends OperatorCommand {
     @Option(names = "--add", paramLabel = "NODE", description = "A matching replica that is ready.")
     private String added;
 
-    @Option(names = "--remove", paramLabel = "NODE", description = "A witness, running or not.")
+    @Option(
+            names = "--remove",
+            paramLabel = "NODE",
+            description = "A witness, running or not. It must still be in the cluster file.")
     private String removed;
 
     // Lets a witness go when there is no spare; there is no gain to measure. It is off because two witnesses cannot
