@@ -18,7 +18,7 @@ Default modes, a dump that printed every column, one check of the cluster file f
 - A dump shows one sum over a credential's words, which tells two copies apart and cannot test a guess.
 - Only `matching` replicas need `operator_credential`.
 - The commands give operators a PBKDF2 hash of 10,000 rounds. Strangers can ask for it to be checked, so replicas do that in the background, one at a time, and keep a fast hash in memory once they have
-  seen the right password (`PasswordChecks`). No query tells a session's kind, so `change-password` uses the slow hash for every session.
+  seen the right password (`PasswordChecks`). `change-password` at first used the slow hash for every session, which was [S39](S39-changed-passwords-held-up-logins.md).
 
 An operator who sends `OpenSession` or `ChangeCredential` from her own program chooses the hash herself. The core does not insist on the slow one.
 

@@ -596,6 +596,11 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="minSequence" id="2" type="int64"/>
   </sbe:message>
+  <sbe:message name="SessionQuery" id="233">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="sessionId" id="3" type="int32"/>
+  </sbe:message>
   <sbe:message name="QueryAnswered" id="240">
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
@@ -687,5 +692,9 @@
     <field name="oldestRules" id="3" type="uint8"/>
     <field name="newestRules" id="4" type="uint8"/>
     <field name="lastAlive" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SessionReport" id="249">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="kind" id="2" type="SessionKind"/>
   </sbe:message>
 </sbe:messageSchema>

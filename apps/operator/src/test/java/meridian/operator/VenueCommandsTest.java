@@ -1,6 +1,7 @@
 package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,14 +11,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import meridian.client.query.QueryClient;
+import meridian.core.Core;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.history.Past;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.protocol.Credential;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -210,6 +214,33 @@ class VenueCommandsTest {
             succeed("activate 2 --books BTC-PERP");
 
             assertThat(Shell.succeed(file, "rollback --books BTC-PERP")).contains("switched to rules 1");
+        }
+    }
+
+    @Test
+    void onlyAnOperatorsNewPasswordGetsASlowHash() {
+        openTrader(26);
+        succeed("open-session 27 --kind operator");
+        succeed("disable-session 26");
+
+        succeed("change-password 26");
+        succeed("change-password 27");
+
+        try (Past past = new Past(cluster.cluster())) {
+            Core core = past.coreAt(
+                    cluster.venue().presentSequence(), (channel, key, number, message, offset, length) -> {});
+            assertThat(Credential.isSlow(core.session(26).credential())).isFalse();
+            assertThat(Credential.isSlow(core.session(27).credential())).isTrue();
+        }
+    }
+
+    @Test
+    void onlyAnOperatorIsToldASessionsKind() {
+        assertThatThrownBy(() -> cluster.venue().as(ExampleVenue.BOB).query(client -> client.sessionKind(1)))
+                .hasMessageContaining("NotPermitted");
+        for (int unknown : new int[] {-1, 0, 999, Integer.MAX_VALUE}) {
+            assertThatThrownBy(() -> cluster.venue().query(client -> client.sessionKind(unknown)))
+                    .hasMessageContaining("InvalidField");
         }
     }
 

@@ -16,6 +16,9 @@ import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
 import meridian.protocol.sbe.ReferenceQueryEncoder;
 import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SessionQueryEncoder;
+import meridian.protocol.sbe.SessionReportDecoder;
 import meridian.protocol.sbe.VenueQueryEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -95,6 +98,16 @@ public final class QueryClient extends SoupReplicaConnection {
     public VenueState venue() {
         return VenueState.of(
                 ask(() -> request(new VenueQueryEncoder()).queryId(queryId).minSequence(minSequence)));
+    }
+
+    /** For operators only. */
+    public SessionKind sessionKind(int sessionId) {
+        return ask(() -> request(new SessionQueryEncoder())
+                        .queryId(queryId)
+                        .minSequence(minSequence)
+                        .sessionId(sessionId))
+                .only(new SessionReportDecoder())
+                .kind();
     }
 
     @Override

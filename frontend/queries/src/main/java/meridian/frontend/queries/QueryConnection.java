@@ -13,6 +13,7 @@ import meridian.protocol.sbe.AccountQueryDecoder;
 import meridian.protocol.sbe.QueryRefusedEncoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.SessionQueryDecoder;
 import meridian.protocol.sbe.VenueQueryDecoder;
 import meridian.protocol.soup.MalformedPacketException;
 import meridian.protocol.soup.Packets;
@@ -42,9 +43,11 @@ final class QueryConnection extends SoupConnection implements Asker {
         if (asking) {
             return false;
         }
-        int accountId = switch (templateId) {
+        int subjectId = switch (templateId) {
             case AccountQueryDecoder.TEMPLATE_ID ->
                 decode(new AccountQueryDecoder(), request).accountId();
+            case SessionQueryDecoder.TEMPLATE_ID ->
+                decode(new SessionQueryDecoder(), request).sessionId();
             case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> 0;
             default -> throw new MalformedPacketException("this port takes only queries");
         };
@@ -58,7 +61,7 @@ final class QueryConnection extends SoupConnection implements Asker {
             checkedAtNanos = nowNanos;
             replicas.ask(
                     Query.TOPIC,
-                    new Query(templateId, query.queryId(), accountId, isOperator(), claim()).encode(),
+                    new Query(templateId, query.queryId(), subjectId, isOperator(), claim()).encode(),
                     this);
         } else if (!waiting) {
             refuseAsBehind(query.queryId());

@@ -12,6 +12,7 @@ import meridian.protocol.sbe.QueryRefusedEncoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SessionQueryDecoder;
 import meridian.protocol.soup.Packets;
 import meridian.replica.ReplicaContext;
 import meridian.replica.serve.FrontEnds;
@@ -97,7 +98,7 @@ public final class Queries {
     private static RefusalReason report(Core core, SessionView session, Query query, Reports reports) {
         boolean operator = session.kind() == SessionKind.Operator;
         if (query.templateId() == AccountQueryDecoder.TEMPLATE_ID) {
-            int accountId = query.accountId() == 0 ? session.accountId() : query.accountId();
+            int accountId = query.subjectId() == 0 ? session.accountId() : query.subjectId();
             // Permission comes first, or the refusal would tell which accounts exist.
             if (!operator && accountId != session.accountId()) {
                 return RefusalReason.NotPermitted;
@@ -109,10 +110,16 @@ public final class Queries {
             reports.account(account);
         } else if (query.templateId() == ReferenceQueryDecoder.TEMPLATE_ID) {
             reports.referenceData();
-        } else if (operator) {
-            reports.venue();
-        } else {
+        } else if (!operator) {
             return RefusalReason.NotPermitted;
+        } else if (query.templateId() == SessionQueryDecoder.TEMPLATE_ID) {
+            SessionView subject = core.session(query.subjectId());
+            if (subject == null) {
+                return RefusalReason.InvalidField;
+            }
+            reports.session(query.subjectId(), subject.kind());
+        } else {
+            reports.venue();
         }
         return null;
     }

@@ -15,6 +15,8 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.NodeReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.VenueReportEncoder;
 import meridian.protocol.soup.Packets;
 
@@ -67,6 +69,10 @@ record Reports(Core core, Packets answer) {
                 instrument(instrument);
             }
         }
+    }
+
+    void session(int sessionId, SessionKind kind) {
+        answer.add(new SessionReportEncoder()).sessionId(sessionId).kind(kind);
     }
 
     void venue() {

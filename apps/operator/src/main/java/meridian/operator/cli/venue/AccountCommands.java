@@ -1,5 +1,6 @@
 package meridian.operator.cli.venue;
 
+import meridian.client.query.QueryException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.NewPassword;
 import meridian.protocol.Credential;
@@ -11,6 +12,11 @@ import picocli.CommandLine.Parameters;
 /** Accounts and their sessions. */
 public final class AccountCommands {
     private AccountCommands() {}
+
+    /** Replicas work out slow hashes one at a time, so only the few operators can have one. */
+    private static byte[] credentialFor(SessionKind kind, String password) {
+        return kind == SessionKind.Operator ? Credential.slowOf(password) : Credential.of(password);
+    }
 
     @Command(name = "open-account", description = "Open an account.")
     public static final class OpenAccount extends OperatorCommand {
@@ -70,7 +76,7 @@ public final class AccountCommands {
         @Override
         public Integer call() {
             String password = Credential.newPassword();
-            byte[] credential = kind == SessionKind.Operator ? Credential.slowOf(password) : Credential.of(password);
+            byte[] credential = credentialFor(kind, password);
             String outcome = new NewPassword(venue(), newSessionId, password)
                     .request(operator -> operator.openSession(
                             newSessionId,
@@ -96,13 +102,26 @@ public final class AccountCommands {
         @Override
         public Integer call() {
             String password = Credential.newPassword();
-            // No query tells a session's kind, so this takes any for an operator's.
+            byte[] credential = credentialFor(kind(), password);
             String outcome = new NewPassword(venue(), changedSessionId, password)
-                    .request(operator -> operator.changeCredential(changedSessionId, Credential.slowOf(password)));
+                    .request(operator -> operator.changeCredential(changedSessionId, credential));
             out().printf(
                             "Session %d has a new password in %s (%s).%n",
                             changedSessionId, venue().passwords().file(), outcome);
             return 0;
+        }
+
+        /** A thief must be locked out even while no query is answered. */
+        private SessionKind kind() {
+            long now = venue().presentSequence();
+            try {
+                return venue().query(client -> client.atLeast(now).sessionKind(changedSessionId));
+            } catch (QueryException unknown) {
+                out().printf(
+                                "The kind of session %d is not known (%s), so it gets an operator's slow hash. If it is a client's, change it again later.%n",
+                                changedSessionId, unknown.getMessage());
+                return SessionKind.Operator;
+            }
         }
     }
 
