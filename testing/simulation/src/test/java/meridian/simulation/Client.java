@@ -9,13 +9,13 @@ import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
-import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.MessageText;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.simulator.Scheduler;
+import meridian.simulator.SimulatedNetwork;
 import meridian.simulator.Trace;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
@@ -30,7 +30,11 @@ final class Client implements SessionListener {
     private final Waits waits;
     private final LongFunction<Session> sessionResumingFrom;
     private final LongArrayList orderRefs = new LongArrayList();
+    private final Route route;
     private Session session;
+    /** Null unless it is logged in. */
+    private InetSocketAddress frontEnd;
+
     private boolean hasQuit;
     private long lastRequestId;
     private long lastResponse;
@@ -40,7 +44,7 @@ final class Client implements SessionListener {
             Oracle oracle,
             Waits waits,
             Trace trace,
-            Network network,
+            SimulatedNetwork network,
             Clock clock,
             List<InetSocketAddress> gateways,
             int sessionId) {
@@ -49,7 +53,8 @@ final class Client implements SessionListener {
         this.sessionId = sessionId;
         this.waits = waits;
         SessionConfig config = new SessionConfig(gateways, sessionId, Messages.PASSWORD);
-        sessionResumingFrom = number -> new Session(network, clock, config.resumingFrom(number), this);
+        route = new Route(network);
+        sessionResumingFrom = number -> new Session(route, clock, config.resumingFrom(number), this);
         session = sessionResumingFrom.apply(1);
     }
 
@@ -57,8 +62,21 @@ final class Client implements SessionListener {
     void restart(Scheduler scheduler) {
         if (session.unanswered() == 0) {
             session.close();
+            frontEnd = null;
             lastResponse = scheduler.upTo(lastResponse);
             session = sessionResumingFrom.apply(lastResponse + 1);
+        }
+    }
+
+    /**
+     * Gives up a connection on which requests are still on their way, and logs in again at the same front end. That goes on
+     * reading them while the login is being sequenced, and only their epoch tells them from the copies that follow.
+     */
+    void overtake(Runnable requests, long frameSpacingNanos) {
+        if (frontEnd != null && !hasQuit) {
+            route.clog(frontEnd, frameSpacingNanos);
+            requests.run();
+            session.changeGateway();
         }
     }
 
@@ -145,8 +163,14 @@ final class Client implements SessionListener {
 
     @Override
     public void onReady(InetSocketAddress gateway) {
+        frontEnd = gateway;
         waits.onLogin(sessionId, gateway);
         trace.note("session " + sessionId, "login", "at port " + gateway.getPort());
+    }
+
+    @Override
+    public void onDisconnected(InetSocketAddress gateway, String reason) {
+        frontEnd = null;
     }
 
     @Override

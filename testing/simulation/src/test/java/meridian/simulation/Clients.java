@@ -78,6 +78,13 @@ final class Clients implements Duty {
         }
     }
 
+    void overtakeOwnRequests() {
+        if (areTrading()) {
+            Client trader = scheduler.oneOf(traders);
+            trader.overtake(() -> send(trader, scheduler.between(10, 40)), scheduler.nanosBetweenMicros(1_000, 15_000));
+        }
+    }
+
     /** One trader's program stops for good, whatever it is doing. */
     void quitOne() {
         if (traders.size() > 1) {

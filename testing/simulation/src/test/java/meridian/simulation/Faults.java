@@ -48,7 +48,8 @@ final class Faults {
         TWIN,
         CLIENT_QUITS,
         FLOOD,
-        REVOKE_ACCESS
+        REVOKE_ACCESS,
+        LOGIN_OVERTAKES_REQUESTS
     }
 
     /** Even one of these may leave no majority, or is the client's own trouble, and so excuses a long wait. */
@@ -160,6 +161,7 @@ final class Faults {
                 yield scheduler.oneIn(2) ? kill(victim) : NOTHING; // Perhaps nobody is left to log it out.
             }
             case REVOKE_ACCESS -> needsNoUndoing(venue.clients::revokeOne);
+            case LOGIN_OVERTAKES_REQUESTS -> needsNoUndoing(venue.clients::overtakeOwnRequests);
             case FLOOD -> needsNoUndoing(venue.clients::flood);
             case GARBLE ->
                 venue.garble(victim.config()

@@ -32,6 +32,8 @@ final class SimulatedLink implements Link {
     private boolean closed;
     private boolean closeReported;
     private Object attachment;
+    private long frameSpacingNanos;
+    private long lastDueNanos;
 
     private SimulatedLink(
             SimulatedNetwork network, Wire wire, LinkHandler handler, InetSocketAddress server, boolean accepted) {
@@ -113,13 +115,18 @@ final class SimulatedLink implements Link {
             queuedBytes -= queued.element().length;
             byte[] frame = network.fabric.tap.onFrame(wire, server, accepted, queued.remove());
             peer.receivedBytes += frame.length;
-            peer.received.add(new Arrival(dueNanos, frame));
+            lastDueNanos = frameSpacingNanos == 0 ? dueNanos : Math.max(dueNanos, lastDueNanos) + frameSpacingNanos;
+            peer.received.add(new Arrival(lastDueNanos, frame));
         }
         peer.network.wakeAt(dueNanos);
     }
 
     private boolean reaches(SimulatedLink other) {
         return network.host.reaches(other.network.host);
+    }
+
+    void spaceFrames(long nanos) {
+        frameSpacingNanos = nanos;
     }
 
     /** Closes without flushing. */

@@ -85,6 +85,11 @@ public final class SimulatedNetwork implements Network {
         links.stream().filter(link -> chosen.getAsBoolean()).forEach(SimulatedLink::reset);
     }
 
+    /** What this end sends from now on arrives a frame at a time, and its closing after that, as on a path that loses packets. */
+    public void spaceFrames(Link link, long nanos) {
+        ((SimulatedLink) link).spaceFrames(nanos);
+    }
+
     /** Told of each time at which a poll would find something. */
     void setAlarm(LongConsumer newAlarm) {
         alarm = newAlarm;
