@@ -58,6 +58,7 @@ class Session:
         self.next_response = 0
         self.next_id = None
         self.venue_offset_ns = -(2**63)
+        self.login_ns = self.request_ns = None  # When the newest of each was made.
         self.persist(lambda: None)
 
     def place(self, side, instrument, price, quantity):
@@ -73,6 +74,7 @@ class Session:
 
     def request(self, template, fields):
         request_id = self.next_id
+        self.request_ns = time.monotonic_ns()
         message = struct.pack("<HHHHq", 8 + len(fields), template, 7, 1, request_id) + fields
 
         def send_if_missing():
@@ -97,6 +99,7 @@ class Session:
 
     def log_in(self):
         self.epoch = None
+        self.login_ns = time.monotonic_ns()
         self.asks_others = False
         self.gateway = self.gateways[0]
         self.gateways.rotate(-1)
@@ -159,9 +162,15 @@ class Session:
             self.in_own_epoch = fields["epoch"] == self.epoch
             if self.in_own_epoch:
                 self.next_id = fields["nextClientOrderId"]
+                self.stamped_after(venue_ns, self.login_ns)
         elif outcome_id and self.in_own_epoch:
             self.next_id = outcome_id + 1
+            self.stamped_after(venue_ns, self.request_ns)
         return name, fields.get("epoch")
+
+    def stamped_after(self, venue_ns, local_ns):
+        """Venue time may leave out an outage. An estimate that stayed ahead would give every later order that much longer to live."""
+        self.venue_offset_ns = min(self.venue_offset_ns, venue_ns - local_ns)
 
 
 def main():

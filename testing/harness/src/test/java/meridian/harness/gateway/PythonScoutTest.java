@@ -75,19 +75,19 @@ class PythonScoutTest {
         }
     }
 
-    private static void send(Socket client, DirectBuffer packet) throws IOException {
+    static void send(Socket client, DirectBuffer packet) throws IOException {
         ByteBuffer framed = ByteBuffer.allocate(Short.BYTES + packet.capacity()).putShort((short) packet.capacity());
         packet.getBytes(0, framed.array(), Short.BYTES, packet.capacity());
         client.getOutputStream().write(framed.array());
     }
 
-    private static ServerSocket listen() throws IOException {
+    static ServerSocket listen() throws IOException {
         ServerSocket port = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         port.setSoTimeout(60_000);
         return port;
     }
 
-    private static InetSocketAddress address(ServerSocket port) {
+    static InetSocketAddress address(ServerSocket port) {
         return new InetSocketAddress("127.0.0.1", port.getLocalPort());
     }
 }
