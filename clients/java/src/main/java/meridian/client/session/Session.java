@@ -55,6 +55,8 @@ public final class Session implements Duty {
     private boolean ready;
     private boolean closed;
     private boolean paused;
+    /** While the listener is shown a request whose ID is not used up yet. */
+    private boolean making;
     /** Whether the newest {@code LoggedIn} among the responses so far began a connection on which we could send. */
     private boolean inOwnEpoch;
 
@@ -128,6 +130,9 @@ public final class Session implements Duty {
         if (!canSend()) {
             throw new IllegalStateException(config + " has not logged in yet, or has ended");
         }
+        if (making) {
+            throw new IllegalStateException("onRequest cannot send, since both requests would have the same ID");
+        }
         if (length < Envelope.MIN_REQUEST_BYTES || length > Envelope.MAX_REQUEST_BYTES) {
             throw new IllegalArgumentException("a request cannot be " + length + " bytes long");
         }
@@ -138,7 +143,12 @@ public final class Session implements Duty {
         }
         Request made = pool.copyOf(request, offset, length);
         made.stamp(nextClientOrderId, nowNanos, venueTime);
-        listener.onRequest(made.packet, 1, length, nowNanos); // If it throws, there has been no request.
+        making = true;
+        try {
+            listener.onRequest(made.packet, 1, length, nowNanos); // If it throws, there has been no request.
+        } finally {
+            making = false;
+        }
         boolean fitsWindow = unanswered.add(made);
         if (ready && fitsWindow) {
             connection.send(made, nowNanos);

@@ -17,7 +17,10 @@ public interface SessionListener {
 
     default void onNotice(Notice notice) {}
 
-    /** For an audit trail: each request with its ID and deadline, when it is made and whenever it is sent again. */
+    /**
+     * For an audit trail: each request with its ID and deadline, when it is made and whenever it is sent again. If it throws for a new
+     * request, that is never sent, and the next one gets its ID. It must not send.
+     */
     default void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {}
 
     /** For an audit trail: the response number asked for and the one granted, before they are compared. */

@@ -26,6 +26,7 @@ final class LibraryClient implements SessionListener, Clock {
     int cycleMillis = 1;
 
     boolean auditFails;
+    boolean auditOrdersOnce;
     int logins;
     String failure;
     long longestWaitMillis;
@@ -81,6 +82,10 @@ final class LibraryClient implements SessionListener, Clock {
     public void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {
         if (auditFails) {
             throw new IllegalStateException("the disk is full");
+        }
+        if (auditOrdersOnce) {
+            auditOrdersOnce = false;
+            order();
         }
     }
 

@@ -179,4 +179,16 @@ class RequestTest {
         assertThat(alice.outcomes()).hasSize(1);
         assertThat(alice.session.unanswered()).isZero();
     }
+
+    @Test
+    void norCanItSendARequestOfItsOwnUnderThatId() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.auditOrdersOnce = true;
+        assertThatThrownBy(alice::order).hasMessageContaining("the same ID");
+        alice.order();
+        venue.runMillis(100);
+
+        assertThat(alice.outcomes()).hasSize(1);
+        assertThat(alice.session.unanswered()).isZero();
+    }
 }
