@@ -8,17 +8,21 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Tells the archives, through a replica, which responses or reports their owners have said that they have, so that those are the
- * first to be dropped. Each round repeats it all. A report that is lost only makes the archives keep more.
+ * first to be dropped. Each round repeats it all. A run that is lost only makes the archives keep more. Several engines may read one
+ * clearing session, and each speaks for itself.
  */
 public final class DeliveryReport {
+    /** For a trader, whose session has one client at a time. */
+    public static final int ONLY_READER = 0;
+
     private static final long ROUND_NANOS = SECONDS.toNanos(20);
 
-    private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+    private static final int ENTRY_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
     /** A replica copies each question, and its collector takes a large array for long-lived. */
     private static final int ENTRIES_PER_QUESTION = 256;
 
     public interface Handler {
-        void onDelivered(int key, long from, long through);
+        void onDelivered(int key, int engine, long from, long through);
     }
 
     private final ReplicaPair replicas;
@@ -35,7 +39,7 @@ public final class DeliveryReport {
         for (int at = 0;
                 at + ENTRY_BYTES <= Math.min(body.capacity(), ENTRIES_PER_QUESTION * ENTRY_BYTES);
                 at += ENTRY_BYTES) {
-            handler.onDelivered(body.getInt(at), body.getLong(at + 4), body.getLong(at + 12));
+            handler.onDelivered(body.getInt(at), body.getInt(at + 20), body.getLong(at + 4), body.getLong(at + 12));
         }
     }
 
@@ -50,12 +54,17 @@ public final class DeliveryReport {
 
     /** An empty run is left out. */
     public void add(int key, long from, long through) {
-        if (through < Math.max(1, from)) {
-            return;
+        if (through >= Math.max(1, from)) {
+            add(key, ONLY_READER, from, through);
         }
+    }
+
+    /** Even an empty run says that there is such an engine. */
+    public void add(int key, int engine, long from, long through) {
         entries.putInt(length, key);
         entries.putLong(length + 4, from);
         entries.putLong(length + 12, through);
+        entries.putInt(length + 20, engine);
         length += ENTRY_BYTES;
         if (length == entries.capacity()) {
             send();

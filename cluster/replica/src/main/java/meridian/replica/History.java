@@ -12,8 +12,11 @@ public interface History {
      */
     void read(Channel channel, int key, long from, int limit, Reader reader);
 
-    /** These messages have reached their owner, so the archive may drop them before others. */
-    default void onDelivered(Channel channel, int key, long from, long through) {}
+    /**
+     * These messages have reached their owner, so the archive may drop them before others. Reports must have reached each of the firm's
+     * engines, and a run that is empty only says that there is this one.
+     */
+    default void onDelivered(Channel channel, int key, int engine, long from, long through) {}
 
     interface Reader extends OutputHandler {
         /** This read is over. If it brought nothing, the output cannot be had just now; ask again shortly. */

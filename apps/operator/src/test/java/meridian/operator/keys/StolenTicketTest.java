@@ -110,10 +110,11 @@ class StolenTicketTest extends Burglary {
                     for (int key : keys) {
                         for (long from : wild) {
                             for (long through : wild) {
-                                UnsafeBuffer report = new UnsafeBuffer(new byte[20]);
+                                UnsafeBuffer report = new UnsafeBuffer(new byte[24]);
                                 report.putInt(0, key);
                                 report.putLong(4, from);
                                 report.putLong(12, through);
+                                report.putInt(20, (int) through);
                                 send(thief, QUESTION, ++id, Question.DELIVERED, report);
                             }
                             send(thief, QUESTION, ++id, Question.REPLAY, replay(key, from));

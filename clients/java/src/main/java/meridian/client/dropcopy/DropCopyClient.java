@@ -52,12 +52,37 @@ public final class DropCopyClient extends ReplicaConnection {
             String password,
             long nextNumber,
             DropCopyListener listener) {
+        this(
+                network,
+                clock,
+                replicas,
+                clearingSessionId,
+                Integer.toString(clearingSessionId),
+                password,
+                nextNumber,
+                listener);
+    }
+
+    /**
+     * For one of several programs that read the same session.
+     *
+     * @param senderCompId this program's own, and the same at each start, so that the venue keeps what it lacks though the others have it
+     */
+    public DropCopyClient(
+            ClientNetwork network,
+            Clock clock,
+            List<InetSocketAddress> replicas,
+            int clearingSessionId,
+            String senderCompId,
+            String password,
+            long nextNumber,
+            DropCopyListener listener) {
         super(network, clock, Wire.RAW, replicas, clearingSessionId, listener);
         this.replicas = Set.copyOf(replicas);
         this.sessionId = clearingSessionId;
         this.password = password;
         this.listener = listener;
-        this.writer = new FixWriter(Integer.toString(clearingSessionId), Fix.VENUE);
+        this.writer = new FixWriter(senderCompId, Fix.VENUE);
         this.next = nextNumber;
     }
 

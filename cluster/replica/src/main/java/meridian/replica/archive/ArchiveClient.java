@@ -62,8 +62,8 @@ public final class ArchiveClient implements AutoCloseable {
     }
 
     /** As {@link History#onDelivered}. */
-    public void onDelivered(Channel channel, int key, long from, long through) {
-        notes.add(StreamId.of(channel, key), from, through);
+    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
+        notes.add(StreamId.of(channel, key), engine, from, through);
         if (notes.isFull()) {
             sendNotes();
         }

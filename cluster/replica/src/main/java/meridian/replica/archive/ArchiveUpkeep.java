@@ -75,6 +75,10 @@ final class ArchiveUpkeep {
             while (!closed && unindexed.hasNext()) {
                 indexSome();
             }
+            if (!closed && store.venueSecond() != 0) {
+                store.engines()
+                        .save(store.venueSecond()); // Last, so that a full disk does not keep room from being made.
+            }
         } catch (IOException | DamagedStateException e) {
             node.admin().event("archive_upkeep_failed", store.throughSequence(), e.toString());
             dueNanos = node.clock().nanoTime() + AFTER_FAILURE_NANOS;

@@ -32,7 +32,8 @@ final class ChunkStore implements ArchivedFiles {
     private final SpareFiles spares;
     private final long maxBytes;
     private final GivenUp givenUp;
-    private final Deliveries deliveries = new Deliveries();
+    private final Engines engines;
+    private final Deliveries deliveries;
     private final StreamIndex index = new StreamIndex();
     private final ChunkReader reader = new ChunkReader();
     private final ChunkWriter writer = new ChunkWriter();
@@ -49,6 +50,8 @@ final class ChunkStore implements ArchivedFiles {
         this.directory = Files.createDirectories(directory);
         this.spares = new SpareFiles(directory.resolveSibling(directory.getFileName() + "-spare"), MOST_SPARES);
         this.maxBytes = maxBytes;
+        engines = new Engines(directory.resolveSibling(directory.getFileName() + "-engines"));
+        deliveries = new Deliveries(engines);
         givenUp = new GivenUp(directory, files());
         deleteUncertified();
         List<Chunk> found =
@@ -79,6 +82,10 @@ final class ChunkStore implements ArchivedFiles {
 
     Deliveries deliveries() {
         return deliveries;
+    }
+
+    Engines engines() {
+        return engines;
     }
 
     StreamIndex index() {

@@ -11,9 +11,18 @@ final class Deliveries {
 
     private final Long2LongHashMap froms = new Long2LongHashMap(0);
     private final Long2LongHashMap throughs = new Long2LongHashMap(0);
+    private final Engines engines;
+
+    Deliveries(Engines engines) {
+        this.engines = engines;
+    }
 
     /** The newest word on where the run ends stands, so that a wrong one does not last. */
-    synchronized void note(long stream, long from, long through) {
+    synchronized void note(long stream, int engine, long from, long through) {
+        if (StreamId.isOfClearingFirm(stream)) {
+            engines.note(stream, engine, from, through);
+            return;
+        }
         if (from < 1 || through < from || (froms.size() == MOST_STREAMS && !froms.containsKey(stream))) {
             return;
         }
@@ -23,6 +32,9 @@ final class Deliveries {
     }
 
     synchronized boolean isOwed(long stream, long number) {
+        if (StreamId.isOfClearingFirm(stream)) {
+            return !engines.allHave(stream, number);
+        }
         return StreamId.hasAnOwner(stream) && (number > throughs.get(stream) || number < froms.get(stream));
     }
 }

@@ -20,6 +20,10 @@ final class StreamId {
         return stream >>> Integer.SIZE != Channel.FEED.ordinal();
     }
 
+    static boolean isOfClearingFirm(long stream) {
+        return stream >>> Integer.SIZE == Channel.CLEARING.ordinal();
+    }
+
     /** Its place in a set of streams. Very high keys share places with low ones, so that a set stays small. */
     static int bit(long stream) {
         int key = (int) stream & ((1 << KEY_BITS_IN_A_SET) - 1);

@@ -145,6 +145,10 @@ final class UndeliveredOutput {
             return false;
         }
         drop(oldest, "it is older than undelivered_keep_s", nowNanos);
+        if (!oldest.isEmpty()) {
+            // An engine that has stayed away all this time, and through the warning, is taken to be gone for good.
+            store.engines().forgetSilentSince(oldest.thinnedAtSecond());
+        }
         return true;
     }
 

@@ -157,8 +157,8 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
-    public void onDelivered(Channel channel, int key, long from, long through) {
-        archive.onDelivered(channel, key, from, through);
+    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
+        archive.onDelivered(channel, key, engine, from, through);
     }
 
     @Override

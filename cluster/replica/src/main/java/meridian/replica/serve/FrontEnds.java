@@ -29,7 +29,7 @@ public final class FrontEnds {
     /** No session's ID has more digits. The index of recent output would take a wild key for damage. */
     private static final int HIGHEST_KEY = 999_999;
 
-    private record Run(int key, long from, long through) {}
+    private record Run(int key, int engine, long from, long through) {}
 
     private record Found(SessionView session, long lastResponse) {}
 
@@ -153,14 +153,15 @@ public final class FrontEnds {
     /** A front end that has been taken over is believed only about its own clients, and only while they are there. */
     private void noteDelivered(Question question) {
         List<Run> claimed = new ArrayList<>();
-        DeliveryReport.decode(question.body(), (key, from, through) -> {
+        DeliveryReport.decode(question.body(), (key, engine, from, through) -> {
             if (channel != null && key >= 0 && key <= HIGHEST_KEY && mayRead.test(question, key)) {
-                claimed.add(new Run(key, from, through));
+                claimed.add(new Run(key, engine, from, through));
             }
         });
         replica.ask(
                 core -> claimed.stream().filter(run -> isPossible(run, core)).toList(), runs -> {
-                    runs.forEach(run -> replica.history().onDelivered(channel, run.key(), run.from(), run.through()));
+                    runs.forEach(run ->
+                            replica.history().onDelivered(channel, run.key(), run.engine(), run.from(), run.through()));
                     question.answer(question.body(), 0, 0);
                 });
     }

@@ -223,7 +223,7 @@ class OutputArchiveTest {
             for (int key : KEYS) {
                 ((ChunkStore) snapshotter.archive.files())
                         .deliveries()
-                        .note(StreamId.of(Channel.RESPONSE, key), 1, 400_000 / key);
+                        .note(StreamId.of(Channel.RESPONSE, key), 0, 1, 400_000 / key);
             }
         }
         produce(400_000);

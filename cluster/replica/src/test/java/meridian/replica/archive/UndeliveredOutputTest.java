@@ -20,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 class UndeliveredOutputTest {
     private static final int AWAY = 1;
     private static final int BUSY = 2;
+    private static final int FIRM = 3;
+    private static final int PRIMARY = 71;
+    private static final int STANDBY = -72;
     private static final long RESERVE_BYTES = Setting.OUTPUT_RESERVE_MB.defaultValue() << 20;
 
     @TempDir
@@ -45,8 +48,8 @@ class UndeliveredOutputTest {
         venue = new SimulatedArchives(layout());
         venue.produce(RESPONSE, AWAY, 10);
         venue.produce(RESPONSE, BUSY, 10);
-        venue.client.onDelivered(RESPONSE, AWAY, 3, 6);
-        venue.client.onDelivered(RESPONSE, BUSY, 1, 10);
+        venue.client.onDelivered(RESPONSE, AWAY, 0, 3, 6);
+        venue.client.onDelivered(RESPONSE, BUSY, 0, 1, 10);
 
         overfill();
 
@@ -58,6 +61,68 @@ class UndeliveredOutputTest {
                 .as("chunks with nothing left do not pile up")
                 .filteredOn(file -> file.toString().endsWith(".undelivered"))
                 .hasSize(2);
+    }
+
+    @Test
+    void aReportStaysUntilEachOfTheFirmsEnginesHasIt() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 1, 4);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 10);
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 5, 10);
+        assertThat(venue.read(CLEARING, FIRM, 1, 1).oldestRetained).isEqualTo(5);
+    }
+
+    @Test
+    void evenOneThatHasBeenAwaySinceBeforeTheSnapshottersRestarted() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.cut();
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 0, 0);
+        venue.runMillis(5_000);
+        for (int each = 0; each < 2; each++) {
+            venue.kill(each);
+            venue.start(each);
+        }
+        venue.runMillis(5_000);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 10);
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 1, 10);
+    }
+
+    @Test
+    void orThatIsOneOfTooManyToTellApart() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        for (int engine = 1; engine <= 100; engine++) {
+            venue.client.onDelivered(CLEARING, FIRM, engine, 1, engine == 50 ? 4 : 10);
+        }
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 5, 10);
+    }
+
+    @Test
+    void butNothingIsKeptForOneThatHasStayedAwayForADay() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 1, 4);
+        venue.runMillis(5_000);
+        overfill();
+        venue.venueAheadNanos = HOURS.toNanos(25);
+        venue.runMillis(MINUTES.toMillis(61));
+
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 20);
+        overfill();
+
+        assertThat(venue.read(CLEARING, FIRM, 11, 1).oldestRetained).isEqualTo(21);
     }
 
     @Test
@@ -95,7 +160,7 @@ class UndeliveredOutputTest {
     @Test
     void nobodyIsAlertedToWhatHasBeenDeliveredSince() {
         startWithUndeliveredOutput();
-        venue.client.onDelivered(RESPONSE, AWAY, 1, 10);
+        venue.client.onDelivered(RESPONSE, AWAY, 0, 1, 10);
         venue.runMillis(500);
 
         venue.venueAheadNanos = HOURS.toNanos(25);

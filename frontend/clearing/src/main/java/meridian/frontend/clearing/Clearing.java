@@ -106,7 +106,7 @@ public final class Clearing extends FrontEnd {
             }
         }
         if (delivered.beginRound(nowNanos)) {
-            allFirms.forEach(firm -> firm.connections.forEach(connection -> connection.report(delivered)));
+            allFirms.forEach(firm -> firm.report(delivered));
             delivered.send();
         }
         if (needsTickets && nowNanos - ticketsRenewedNanos >= TICKET_INTERVAL_NANOS) {

@@ -6,10 +6,13 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import meridian.delivery.DeliveryReport;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
@@ -55,6 +58,9 @@ final class Firm {
 
     /** By SenderCompID: the MsgSeqNum that an engine expected, when this front end's was too low for it. Negative if it was beyond the stream. */
     private final Map<String, Long> expectations = new HashMap<>();
+
+    /** Those that the archives are to be told of in the next round, even if they have left by then or have given no receipt. */
+    private final Set<Integer> enginesSeen = new HashSet<>();
 
     /** What the sequence demands for a reservation. */
     long ticket;
@@ -120,6 +126,19 @@ final class Firm {
                 onAdmitted(shown, verdict);
             }
         });
+    }
+
+    void onEngineSeen(int engine) {
+        if (enginesSeen.size() < MAX_ENGINES) {
+            enginesSeen.add(engine);
+        }
+    }
+
+    /** The engines come first, since an archive drops a report as soon as all those that it knows of have it. */
+    void report(DeliveryReport delivered) {
+        enginesSeen.forEach(engine -> delivered.add(sessionId, engine, 0, 0));
+        enginesSeen.clear();
+        connections.forEach(connection -> connection.report(delivered));
     }
 
     boolean mayReserve(long nowNanos) {

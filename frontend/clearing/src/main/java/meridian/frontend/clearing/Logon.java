@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.fix.FixMessage;
@@ -54,6 +56,13 @@ record Logon(
         long apartSeconds = Math.abs(NANOSECONDS.toSeconds(venueNanos) - sentEpochSecond);
         boolean disagree = apartSeconds > CLOSE_SECONDS && apartSeconds < ABSURD_SECONDS;
         return disagree ? SECONDS.toNanos(sentEpochSecond) : venueNanos;
+    }
+
+    /** Tells this engine from the session's others, at every front end alike. */
+    int engine() {
+        CRC32C sum = new CRC32C();
+        sum.update(compId.getBytes(StandardCharsets.UTF_8));
+        return (int) sum.getValue();
     }
 
     /** Null if it can be granted. */

@@ -90,10 +90,10 @@ final class Receipts {
         }
     }
 
-    void report(DeliveryReport delivered, int sessionId) {
+    void report(DeliveryReport delivered, int sessionId, int engine) {
         if (answered != null) {
             long firstLacking = Math.min(oldestRejected, oldestRefused);
-            delivered.add(sessionId, answered.from(), Math.min(answered.through(), firstLacking - 1));
+            delivered.add(sessionId, engine, answered.from(), Math.min(answered.through(), firstLacking - 1));
         }
     }
 }

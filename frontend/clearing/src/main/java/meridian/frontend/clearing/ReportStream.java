@@ -106,6 +106,7 @@ final class ReportStream {
         this.reservedAtNanos = clock.nanoTime() - RESERVATION_SPACING_NANOS;
         waiting.add(SessionMessage.logon(logon.heartbeatSeconds()));
         firm.connections.add(this);
+        firm.onEngineSeen(logon.engine());
     }
 
     void enqueue(SessionMessage message) {
@@ -252,10 +253,11 @@ final class ReportStream {
 
     /** Reports the last receipt, and asks for the next. */
     void report(DeliveryReport delivered) {
+        firm.onEngineSeen(logon.engine());
         if (resentRejects != null && resentRejects.isSearching()) {
             return; // The archive would drop what the search has yet to read.
         }
-        receipts.report(delivered, firm.sessionId);
+        receipts.report(delivered, firm.sessionId, logon.engine());
         if (receipts.isDue() && resendThrough == 0) {
             enqueue(SessionMessage.testRequest(receipts.ask(rejections.owesNothing())));
         }

@@ -171,7 +171,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     }
 
     @Override
-    public void onDelivered(Channel channel, int key, long from, long through) {
+    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
         delivered.put(key, List.of(from, through));
     }
 

@@ -181,8 +181,12 @@ final class ScriptedReplica implements ReplicaContext, History {
     }
 
     @Override
-    public void onDelivered(Channel channel, int key, long from, long through) {
-        venue.delivered.put(key, List.of(from, through));
+    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
+        venue.deliveredToEngine.putIfAbsent(engine, 0L);
+        if (through >= Math.max(1, from)) {
+            venue.delivered.put(key, List.of(from, through));
+            venue.deliveredToEngine.put(engine, through);
+        }
     }
 
     @Override

@@ -74,6 +74,8 @@ final class ScriptedVenue implements Clock, Network {
     final List<ScriptedReplica> replicas = new ArrayList<>();
     /** By session: the first and last number that a front end has reported as delivered. */
     final Map<Integer, List<Long>> delivered = new HashMap<>();
+    /** By engine: the last such number, or 0 if it is only known to exist. */
+    final Map<Integer, Long> deliveredToEngine = new HashMap<>();
 
     final List<ScriptedFrontEnd> frontEnds = new ArrayList<>();
     final Queue<Runnable> beforeNextStep = new ArrayDeque<>();
