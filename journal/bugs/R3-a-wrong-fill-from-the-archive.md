@@ -28,7 +28,8 @@ to write it, or under TLS before it is encrypted. Damage closes the connection, 
 ## Beyond the socket
 Output now has a checksum from the core to the socket. What the kernel has taken, no check of ours can reach: only the client can find damage there, so it takes a checksum in the client's protocol.
 FIX has one, and with keys every protocol has TLS's. SoupBinTCP has no field for one, and a stock client acts on each packet as it comes, so without TLS nothing that the venue sends can protect it.
-A sum in a debug packet could protect our own library, but only by holding each response until its sum has come, which is TLS made again. It was not built.
+Our own library is now protected without TLS too, in both directions: it and the front end follow their packets with a [sum](../../docs/protocol.md#sums) in a debug packet, and hand on nothing before its sum has come (`PacketSums`).
+Damage closes the connection, and the client resumes. Any client may do the same.
 
 A review found that this page said "fixed", although the promise names the wire too, and that the documents made TCP's checksum sound like cover. They now state the limit. A node without keys listens beyond loopback only with `--insecure`.
 The review found no way past `BatchSeal`. Damage that it finds is logged, but raises no event and no alert.
@@ -37,11 +38,13 @@ The review found no way past `BatchSeal`. Damage that it finds is logged, but ra
 `ArchiveFaultTest` (three cases), `ReplicaPairTest.aFrameThatIsDamagedWhileItWaitsIsNotPassedOn` and `MarketDataTest.messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain`. All failed before. The reproduction says "gone".
 `MarketDataTest` has three more tests, for a conflated book, a snapshot and a copy. All six of their cases gave a subscriber a wrong book before.
 `NettyNetworkTest` damages a packet before it is flushed, and one that waits behind a full socket. Both reached the client before, on both transports, and so did `TlsLinkTest`'s.
+`PacketSumsTest` flips each bit of three packets and their sums, in each direction. It failed before.
 
 ## Cost
 A snapshotter's core sums each message, and its background does once more. A feeds or clearing front end makes a CRC of each message when it keeps it, and once in each cycle that sends it. None of this was timed. The archive's wire has changed.
 Each publication of a conflated book reads all its levels, at most ten times a second, and each snapshot is read twice more.
 Every byte for a client is summed twice more, and a batch once again for each write that takes only a part of it.
+Without TLS, each write between the library and a front end is 15 bytes longer, or more if it is over 1 kB, and is summed once more at each end. A front end of an earlier build counts the library's sums as waste.
 
 ## Still open
-In a cluster without TLS, a bit that flips beyond the front end's socket, in either kernel or on the wire, can reach a client as a wrong response or wrong market data. SoupBinTCP has no checksum, so only TLS can protect a stock client: `NettyNetworkTest.norIsOneThatIsDamagedBeyondTheSocket`.
+In a cluster without TLS, a bit that flips beyond the front end's socket, in either kernel or on the wire, can reach a stock client, or `trade.py`, as a wrong response or wrong market data. SoupBinTCP has no checksum, so only TLS can protect a client that does not ask for sums as the Java library does: `NettyNetworkTest.norIsOneThatIsDamagedBeyondTheSocket`.

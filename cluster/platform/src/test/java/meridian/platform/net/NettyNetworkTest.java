@@ -258,11 +258,11 @@ class NettyNetworkTest {
 
     @Test
     void aPausedLinkKnowsHowMuchWaitsBothInItsBufferAndInTheSocket() {
-        connect(Wire.SOUP, Wire.SOUP);
+        connect(Wire.SOUP, Wire.RAW); // A stock client, which adds no sums.
         server.afterFrame = link -> link.pauseReading(true);
-        client.say("one", "two");
+        client.say("\0\3one", "\0\3two");
         pollUntil(() -> server.heard.size() > 1);
-        client.say("three");
+        client.say("\0\5three");
         pollUntil(() -> server.link.unreadBytes() == 2 * Short.BYTES + "twothree".length());
 
         server.afterFrame = link -> {};

@@ -35,6 +35,11 @@ abstract class FramedLink implements Link {
     /** Null between nodes, whose frames have checksums of their own. */
     private final BatchSeal seal;
 
+    /** Whether the wire has no checksum of its own. */
+    private final boolean needsSums;
+    /** Null unless it does, and this side has dialled or the other has begun. */
+    private PacketSums sums;
+
     private ByteBuf unread;
     private boolean unreadIsLent;
     private ByteBuf batch;
@@ -65,6 +70,8 @@ abstract class FramedLink implements Link {
         this.remoteAddress = remoteAddress;
         this.accepted = accepted;
         seal = wire == Wire.PEER ? null : new BatchSeal(network.buffers().checksum());
+        needsSums = wire == Wire.SOUP && !network.tls().isOn();
+        sums = needsSums && !accepted ? new PacketSums(network.buffers().checksum(), false) : null;
     }
 
     /** Makes a newly accepted connection this link's own. */
@@ -125,11 +132,15 @@ abstract class FramedLink implements Link {
         if (batch != null && batch.readableBytes() + bytes > LARGEST_BATCH_BYTES) {
             sealBatch();
         }
+        int needed = bytes + BatchSeal.BYTES + (sums == null ? 0 : 2 * PacketSums.BYTES);
         if (batch == null) {
-            batch = network.buffers().take(Math.max(lastBatchBytes, bytes + BatchSeal.BYTES));
+            batch = network.buffers().take(Math.max(lastBatchBytes, needed));
         }
         unflushed = true;
-        batch.ensureWritable(bytes + BatchSeal.BYTES);
+        batch.ensureWritable(needed);
+        if (sums != null) {
+            sums.announce(batch, seal);
+        }
         return true;
     }
 
@@ -144,11 +155,17 @@ abstract class FramedLink implements Link {
         if (seal != null) {
             seal.cover(batch, start);
         }
+        if (sums != null) {
+            sums.addIfDue(batch, seal);
+        }
     }
 
     private void sealBatch() {
         ByteBuf sealed = batch;
         batch = null;
+        if (sums != null) {
+            sums.finish(sealed, seal);
+        }
         lastBatchBytes = Math.min(LARGEST_BATCH_BYTES, sealed.writerIndex());
         if (seal != null) {
             seal.putOn(sealed);
@@ -428,12 +445,16 @@ abstract class FramedLink implements Link {
                     || (accepted && wire == Wire.SOUP && length > LARGEST_CLIENT_PACKET_BYTES)) {
                 end("the peer announced a frame of " + Integer.toUnsignedString(length) + " bytes");
                 closedLocally = true;
-            } else if (unread.isReadable(prefixBytes + length)) {
+            } else if (!unread.isReadable(prefixBytes + length) || !isVouchedFor()) {
+                break;
+            } else if (needsSums && PacketSums.isSumAt(unread, unread.readerIndex())) {
+                unread.skipBytes(PacketSums.BYTES);
+                sums = sums == null ? new PacketSums(network.buffers().checksum(), true) : sums;
+                sums.onSumRead();
+            } else {
                 Framing.expose(unread, unread.readerIndex(), prefixBytes + length, view);
                 unread.skipBytes(prefixBytes + length);
                 handler.onFrame(this, view, prefixBytes, length);
-            } else {
-                break;
             }
         }
         if (unread == null) {
@@ -444,6 +465,15 @@ abstract class FramedLink implements Link {
             dropUnread();
         } else if (!unreadIsLent && unread.readerIndex() >= unread.readableBytes()) {
             unread.discardReadBytes();
+        }
+    }
+
+    private boolean isVouchedFor() {
+        try {
+            return sums == null || sums.vouchFor(unread);
+        } catch (IOException damage) {
+            close(damage.getMessage());
+            return false;
         }
     }
 
