@@ -11,6 +11,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.LoggedOutDecoder;
 import meridian.protocol.sbe.LoginMadeByDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.replica.ReplicaContext;
@@ -25,7 +26,8 @@ import org.agrona.DirectBuffer;
 final class ResponseRouter implements Role {
     private static final int SESSIONS_PER_LOOK = Miniature.size(2_048, 8);
 
-    private record Holder(int desk, int start) {}
+    /** @param epoch 0 unless it is still logged in */
+    private record Holder(int desk, int start, int epoch) {}
 
     private final ReplicaContext replica;
     private final WasteLedger waste = new WasteLedger();
@@ -62,9 +64,12 @@ final class ResponseRouter implements Role {
         int templateId = Envelope.templateId(message, offset);
         waste.onResponse(sessionId, templateId, message, offset);
         lostOrders.onResponse(sessionId, templateId, message, offset);
+        if (templateId == LoggedOutDecoder.TEMPLATE_ID && sessionId < desksBySession.length) {
+            abandoned.onLeft(desksBySession[sessionId], startsBySession[sessionId], sessionId);
+        }
         if (templateId == LoggedInDecoder.TEMPLATE_ID) {
             long token = loggedIn.wrapAndApplyHeader(message, offset, header).token();
-            setHolder(sessionId, DeskAddress.inToken(token), startOfNextLogin);
+            setHolder(sessionId, new Holder(DeskAddress.inToken(token), startOfNextLogin, loggedIn.epoch()));
             if (frontEnds != null) {
                 frontEnds.outlets().sendToAll(sessionId, number, message, offset, length);
             }
@@ -99,7 +104,7 @@ final class ResponseRouter implements Role {
     private void learnDesks(int firstSessionId) {
         replica.ask(core -> desksFrom(core, firstSessionId), desks -> {
             for (int index = 0; index < desks.length; index++) {
-                setHolder(firstSessionId + index, desks[index].desk(), desks[index].start());
+                setHolder(firstSessionId + index, desks[index]);
             }
             if (desks.length == SESSIONS_PER_LOOK) {
                 learnDesks(firstSessionId + SESSIONS_PER_LOOK);
@@ -117,7 +122,10 @@ final class ResponseRouter implements Role {
         Arrays.setAll(desks, index -> {
             SessionView session = core.session(firstSessionId + index);
             int desk = session == null ? 0 : session.gatewayId();
-            return new Holder(desk, session == null ? 0 : session.gatewayIncarnation());
+            return new Holder(
+                    desk,
+                    session == null ? 0 : session.gatewayIncarnation(),
+                    session != null && session.loggedIn() ? session.epoch() : 0);
         });
         return desks;
     }
@@ -131,13 +139,17 @@ final class ResponseRouter implements Role {
                 : asker.mayComeFrom(0, 0);
     }
 
-    private void setHolder(int sessionId, int desk, int start) {
+    private void setHolder(int sessionId, Holder holder) {
         if (sessionId >= desksBySession.length) {
             desksBySession = Arrays.copyOf(desksBySession, 2 * Integer.highestOneBit(sessionId));
             startsBySession = Arrays.copyOf(startsBySession, desksBySession.length);
         }
-        desksBySession[sessionId] = (short) desk;
-        startsBySession[sessionId] = start;
+        abandoned.onLeft(desksBySession[sessionId], startsBySession[sessionId], sessionId);
+        desksBySession[sessionId] = (short) holder.desk();
+        startsBySession[sessionId] = holder.start();
+        if (holder.epoch() != 0) {
+            abandoned.onLoggedIn(desksBySession[sessionId], holder.start(), sessionId, holder.epoch());
+        }
     }
 
     private void answer(Question question) {

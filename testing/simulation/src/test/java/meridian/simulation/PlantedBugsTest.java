@@ -69,8 +69,8 @@ class PlantedBugsTest {
         DEAD_FRONT_ENDS_SESSIONS_KEPT(
                 "roles/gateway",
                 "gateway/AbandonedSessions",
-                "replica.ingress().logout(session.id(), session.epoch());",
-                "",
+                "replica.ingress().logout(sessionId, epoch)",
+                "{}",
                 "has quit"),
         CANCELS_SHED(
                 "frontend/orders",

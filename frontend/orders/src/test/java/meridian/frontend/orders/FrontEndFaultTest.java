@@ -247,7 +247,25 @@ class FrontEndFaultTest {
         assertThat(openOrders()).isZero();
     }
 
-    /** The sweep for its sessions begins at the highest ID, and so comes to the cautious one last. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evenIfASessionHasTheHighestIdThereIs(boolean replicasCameAfterTheLogin) {
+        venue.openSession(999_999);
+        withARestingOrder();
+        for (SteppedReplica replica : replicasCameAfterTheLogin ? venue.replicas() : List.<SteppedReplica>of()) {
+            replica.closeRole();
+            replica.openRole();
+            venue.runMillis(1_500);
+        }
+        venue.runMillis(3_000);
+        assertThat(openOrders()).isOne();
+
+        venue.frontEnd(1).kill();
+        venue.runMillis(3_000);
+
+        assertThat(openOrders()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 60, 90})
     void andSoAreThoseOfOneThatDiesJustAsItHasAnnouncedItselfHoweverManySessionsThereAre(int millisIntoATick) {

@@ -89,15 +89,23 @@ class DropCopyTest extends DropCopyScene {
 
     @Test
     void eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt() {
-        DropCopyClient standby =
-                new DropCopyClient(venue, venue, frontEnds.subList(1, 2), FIRM, "STANDBY", PASSWORD, 1, (number, fill, offset, length) -> {});
+        DropCopyClient standby = new DropCopyClient(
+                venue,
+                venue,
+                frontEnds.subList(1, 2),
+                FIRM,
+                "STANDBY",
+                PASSWORD,
+                1,
+                (number, fill, offset, length) -> {});
         venue.clients.add(standby);
         venue.runUntil("its fills", () -> standby.nextNumber() > 2);
         standby.close();
 
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1)).stay(41, true);
 
-        assertThat(venue.deliveredToEngine.values()).containsExactlyInAnyOrder(0L, venue.delivered.get(FIRM).get(1));
+        assertThat(venue.deliveredToEngine.values())
+                .containsExactlyInAnyOrder(0L, venue.delivered.get(FIRM).get(1));
     }
 
     @Test
