@@ -157,7 +157,10 @@ class Session:
         fields = dict(zip(names.split(), struct.unpack_from(layout, message, 32)))
         if outcome_id and self.next_id is not None and not self.in_own_epoch:
             sys.exit(f"another client has used client order ID {outcome_id}; no unanswered request was executed")
-        print(name, f"clientOrderId={outcome_id}", *(f"{key}={value}" for key, value in fields.items()), flush=True)
+        try:
+            print(name, f"clientOrderId={outcome_id}", *(f"{key}={value}" for key, value in fields.items()), flush=True)
+        except OSError as failure:  # It must not pass for a lost connection, since no login would help.
+            sys.exit(f"response {self.next_response - 1} could not be printed: {failure}")
         if name == "LoggedIn":
             self.in_own_epoch = fields["epoch"] == self.epoch
             if self.in_own_epoch:

@@ -105,6 +105,16 @@ interface ClientUnderTest extends AutoCloseable {
             input.println(line);
         }
 
+        void stopReading() throws IOException {
+            output.close();
+        }
+
+        /** Waits for the program to give up, and returns why. */
+        String complaint() throws IOException, InterruptedException {
+            process.waitFor();
+            return new String(process.getErrorStream().readAllBytes());
+        }
+
         /** Ends the input, and returns all that the program prints after its first login. */
         List<String> printed() throws InterruptedException {
             input.close();

@@ -179,6 +179,16 @@ class OrderEntryTest {
     }
 
     @Test
+    void aPythonClientStopsWhenItCannotPrint() throws Exception {
+        try (var python = new ClientUnderTest.Python(bob())) {
+            python.stopReading();
+            python.type("cancel 999999");
+
+            assertThat(python.complaint()).contains("could not be printed");
+        }
+    }
+
+    @Test
     void aPythonClientTradesThroughTheLossOfItsConnection() throws Exception {
         try (var python = new ClientUnderTest.Python(bob())) {
             new NassauClient(gateway(1), BOB, password(BOB), 0).close();
