@@ -51,6 +51,7 @@ public final class Timekeeper {
                             .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
                             .toArray(),
                     voters.size());
+            venueClock.slowDown(clock.nanoTime());
         }
         announceRefusal();
     }

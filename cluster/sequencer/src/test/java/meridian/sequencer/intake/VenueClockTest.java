@@ -55,6 +55,19 @@ class VenueClockTest {
     }
 
     @Test
+    void afterAStepBackTimeRunsSlowUntilTheClocksHaveCaughtUp() {
+        VenueClock clock = agreed();
+        long behind = RIGHT - 9 * SECOND;
+
+        for (long now = SECOND / 10; now <= 1_000 * SECOND; now += SECOND / 10) {
+            clock.adjust(behind, new long[] {behind, RIGHT}, 3);
+            clock.slowDown(now);
+
+            assertThat(clock.timeNanos(now)).isEqualTo(Math.max(RIGHT + now * 99 / 100, behind + now));
+        }
+    }
+
+    @Test
     void aRestartedMemberWithAWildClockGoesByTheLogAndThenByAPeer() {
         VenueClock clock = new VenueClock(RIGHT + 30 * DAY);
 
