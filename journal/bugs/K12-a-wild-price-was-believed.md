@@ -48,7 +48,7 @@ In a fall of more than a step at each message, the index is a message behind and
 it deleverages at the last confirmed price instead. In a fall of a third in 12, 11 or 10 messages, a long of $4.8 million left the fund $18,819, $18,244 and $432 in penalties, where with bids it had left $21,704. A faster feed avoids all this.
 
 Of two feeds that disagree, nobody knows which is right. So one broken feed keeps its books to closing orders, and can hold the index still, until the operator stops it; an alert says so. One that stops holds the other to a step for 3 s.
-With three, the first report of a true jump is outvoted, so the book is trusted at the old price until a second comes. [M12](M12-one-wrong-feed-of-three.md) has three more ways in which one of three did harm.
+With three, the first report of a true jump is outvoted, so the book is trusted at the old price until a second comes. [M12](M12-one-wrong-feed-of-three.md) has more ways in which one of three did harm, and the rule that has since replaced this one: no feed takes the index beyond another at all.
 
 ## Still open
 

@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the rules and a review of the fix for K12, each on real processes.
 
@@ -10,45 +10,44 @@ Found by: a tester of the rules and a review of the fix for K12, each on real pr
 - A feed whose clock was 6 s ahead kept the index stale beside two sound ones. Nothing was liquidated in a fall, and the fund lost up to $182,960.
 - A feed that was stuck held the index still for a whole fall, because the two sound ones were more than a step apart. The fund lost $662,960.
 
+Three rounds of patches each left a hole. Sound feeds that took turns froze the index. A quick wrong feed held it beside sound ones that were 1.5 s late, and still set the mark after an outage if they were 0.8 s late.
+The last patch made a slow feed that outlived two others wait for 23 s, which cost the fund $125,000.
+
 ## Cause
 
-Opinions aged also while the venue could hear nobody, so the first feed to get through counted as alone. Its prices then made the others' waiting ones look overtaken. A price from the future ended the index's life before any vote.
-And of two opinions that differed only the later was used, which was always that of the feed that spoke most.
+One figure, the time of a price's observation, decided how old the index was, whether a feed still had a vote and which price had overtaken which. So a late feed looked dead, and a quick one could silence it.
+And any one feed could set the index within a step of another's word, however old. After an outage, a feed that was stuck could thus open the book at the old price.
 
 ## Fix
 
-A feed is believed alone only once it has been *speaking* alone, for 3 s or, where there were two others, 6 s. That covers a failover and their next prices. A pause in its own prices counts as a second at most, so it does not matter what kept
-the others away. An overtaken price still counts as its feed's word, and an outvoted one overtakes nobody.
+We wrote down [what is wanted](../../docs/solvency.md#what-three-feeds-guarantee), and made [the rule](../../docs/rules.md#prices) anew from that.
+
+- **The index goes only as far as two feeds have gone,** and is only as new as the older of the two words. No feed overtakes another.
+- **A word has its vote for 6 s from its arrival,** or 3 s if the book has had only two feeds. The latest word keeps it until the index has caught up, so feeds may be as slow as they like.
+- **A feed is believed alone** after it has spoken alone for that long. The count starts again if the sequence has stood still, or if the feed has paused for longer than is its habit.
+
+Counting by the venue's ticks alone would not do, since they go on while the front ends are down. Nor would counting by the feed's own prices alone, since a slow feed looks like one outage after another.
 
 A price from the future discredits its own feed's last word, and ends the index only if no other feed has an opinion. If all clocks are ahead, as after an outage that the venue could not measure, the last of them still does.
 
-Where no two of three agree, the index is the middle price, which lies between the two sound ones whichever is wrong. The book is then not trusted, but liquidation goes on in both directions.
-
-A review found three holes in that:
-
-- Sound feeds that took turns over 3 s apart had no opinions and never spoke alone, so after a jump the index stood still for good. Such a price now confirms the jump of the feed before it.
-- A quick wrong feed overtook sound ones that were over a second late, whenever one of their words had just grown too old to outvote it. A feed's price that leaves the index in doubt now overtakes nobody, unless that feed is alone.
-- Time spoken alone before an outage counted after it, which cut the wait to as little as 2 s. It now starts again when all fell silent together for over a second. That was first 3 s, until the same tester got through with an outage of 2.5 s.
-
 ## Test
 
-The cases of `BrokenFeedTest` from `norSetTheMarkByBeingFirstAfterAnOutage` to `oneThatIsStuckDoesNotHoldTheIndexBetweenTwoThatDiffer` failed before, but for `butIfAllClocksAreAheadTheIndexIsStale`, and so did `TwoFeedsTest.butAnOutageLeavesNeitherAlone`.
-`TwoFeedsTest.oneThatHasStoppedHoldsTheOtherBackForThreeSeconds` let its 3 s pass with no record at all, which is an outage. The other feed now speaks meanwhile, and the limit is checked to the nanosecond as before. `oneOfTwoDoesNotHoldUpLiquidation` needed the same change to go on showing its loss.
-For the review's holes, `slowFeedsThatTakeTurnsConfirmEachOthersJump`, `norByHavingSpokenAloneJustBeforeAnOutage` and two rows of `evenIfTheirWordsGrowOldBeforeTheNext` failed before. On real processes none of the review's scenes then cost the fund anything.
+`FeedGuaranteesTest` draws periods, lateness, clocks, outages, deaths and seven ways of being wrong, and checks the guarantees after every record of a real core. Both its cases fail under the old rule.
+It passes 60,000 seeds, of which the build runs 300. Seed 6,304 showed a hole in our first draft, which is `BrokenFeedTest.norByAgreeingWithAWordFromBeforeIt`.
 
-On real processes, six outages then moved nothing, and the fast clock cost the fund nothing. Beside the stuck feed it lost $9,183: that fall is too steep for feeds that speak every 2.8 s, and cost $22,346 with no wrong feed at all.
+The search for theft now plays each siege with three feeds too, one of them the thieves'. Under the old rule all 24 of the build's sieges then robbed the fund.
+
+The three cases of `BrokenFeedTest` that were expected to fail pass. That of the slow survivor let its time pass with no record at all, which is an outage. It now has a running venue's ticks, and fails with those under the old rule.
+Two tests that pinned a wrong feed's move of one step now ask for none.
+
+On real processes, none of the scenes with late feeds, feeds that take turns, outages or a slow survivor cost the fund anything. The mark stood still for that survivor for 11.3 s.
 
 ## Cost
 
-The rules change in both versions, so the histories were recorded again, and data and snapshots have format 4. If two feeds of three die together, the third is held to a step for 6 s instead of 3, and for longer if it sends less than a price a second.
-Beside a stuck feed, in a fall so steep that the sound ones disagree, the index follows the older of those.
+The rules change in both versions, so the histories were recorded again, and data and snapshots have format 5.
 
-Starting the count again after a second's pause made another case worse. If two feeds stop in a fall of 0.5% a second and the third sends only every 2.9 s, the mark stands still for 23 s instead of 18, and the fund paid $125,000 instead of nothing.
-We kept it, because the bug that it mends takes one wrong feed and a short outage, and cost the whole fund and a healthy account.
+The index is as late as the second quickest feed, where it used to follow the quickest. While the last feed waits to be believed, the index stands still, where it used to go on for a step.
+So if two prompt feeds of three die together in a fall of 0.5% a second, it stands for 6.3 s instead of 1.6 s, and the move meanwhile counts as one. In a fall of 1% a second that is more than the default maintenance margin.
+That step was also what a wrong feed could move the mark by at any time, and no rule can give it to the one without the other.
 
-Two things have not been tried: ageing a word from its arrival and not from its observation, and counting time spoken alone by the venue's own ticks and not by the feed's prices. A tester of the last fix found the second and third case below.
-
-## Still open
-
-Three feeds protect the fund only if they are prompt and send about a price a second. A quick wrong feed can hold the index still beside sound ones that are over 1.5 s late, or set the mark after an outage if their period and lateness add up to over 3 s; and a slow feed that outlives two others is not believed for up to 23 s.
-Each can cost the fund money, and the second can have a healthy account liquidated: `BrokenFeedTest.orBeforeTheOthersNext`, `evenIfTheSoundOnesWereALittleLate` and `aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.
+During that wait, and after an outage until a second feed is back, the index grows older, so a short timeout can run out. An operator's price lasts only until two feeds have spoken.

@@ -107,7 +107,7 @@ class BrokenFeedTest {
             risk.run(100);
         }
 
-        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 98 / 100);
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
         assertThat(venue.core.positionSize(LONG, BOOK)).isEqualTo(SIZE);
     }
 
@@ -131,9 +131,6 @@ class BrokenFeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M12: feeds that are never each other's opinion outvote nobody",
-            withExceptions = AssertionError.class)
     void orBeforeTheOthersNext() {
         fallBesideLateFeeds(150, 22);
     }
@@ -174,9 +171,6 @@ class BrokenFeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M12: late feeds look silent before the outage begins",
-            withExceptions = AssertionError.class)
     void evenIfTheSoundOnesWereALittleLate() {
         send.advance(SECOND_NANOS);
         send.index(SOUND, BOOK, MARK, send.nowNanos() - SECOND_NANOS * 8 / 10);
@@ -196,20 +190,60 @@ class BrokenFeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "M12: each price counts for a second at most", withExceptions = AssertionError.class)
     void aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds() {
         price(BROKEN, 100);
         price(ALSO_SOUND, 100);
 
         for (int turn = 0; turn < 5; turn++) {
             price(SOUND, 100 - 2 * turn);
-            send.advance(SECOND_NANOS * 29 / 10);
+            tickFor(29);
         }
 
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 92 / 100);
     }
 
-    /** None has an opinion on the next, and none ever speaks alone. */
+    @Test
+    void andInTheEndEvenIfTheSequenceStallsBeforeEachOfItsPrices() {
+        price(BROKEN, 100);
+        price(ALSO_SOUND, 100);
+
+        for (int turn = 0; turn < 11; turn++) {
+            assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
+            send.advance(2 * SECOND_NANOS);
+            price(SOUND, 90);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 90 / 100);
+    }
+
+    @Test
+    void oneThatIsStuckDoesNotOpenTheBookAtTheOldPriceAfterAnOutage() {
+        for (int feed = SOUND; feed <= BROKEN; feed++) {
+            price(feed, 100);
+        }
+        send.advance(60 * SECOND_NANOS);
+
+        price(BROKEN, 100);
+        price(BROKEN, 100);
+
+        assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
+    }
+
+    /** The feed that is back shows that the market has fallen, and the old word of the other is near the wrong price. */
+    @Test
+    void norByAgreeingWithAWordFromBeforeIt() {
+        price(SOUND, 100);
+        send.advance(SECOND_NANOS);
+        price(ALSO_SOUND, 100);
+        send.advance(40 * SECOND_NANOS);
+
+        price(SOUND, 70);
+        price(BROKEN, 98);
+
+        assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
+    }
+
+    /** Each word is over 3 s old when the next comes, and none of them ever speaks alone. */
     @ParameterizedTest(name = "{0} of them")
     @ValueSource(ints = {2, 3})
     void slowFeedsThatTakeTurnsConfirmEachOthersJump(int feeds) {
@@ -297,6 +331,14 @@ class BrokenFeedTest {
         for (int percent = 100; percent >= 86; percent--) {
             everySecond.accept(percent);
             risk.run(1_000);
+        }
+    }
+
+    /** Time that passes with no record at all is an outage. */
+    private void tickFor(int tenths) {
+        for (int tenth = 0; tenth < tenths; tenth++) {
+            send.advance(SECOND_NANOS / 10);
+            send.tick();
         }
     }
 

@@ -40,12 +40,12 @@ class TwoFeedsTest {
     }
 
     @Test
-    void norDoesARunOfSmallStepsGoFurtherThanOne() {
+    void norDoesARunOfSmallSteps() {
         for (int step = 1; step <= 20; step++) {
             price(OTHER, MARK * (100 - 2 * step) / 100);
         }
 
-        assertThat(mark()).isEqualTo(MARK * 98 / 100);
+        assertThat(mark()).isEqualTo(MARK);
     }
 
     @Test

@@ -18,7 +18,7 @@ import meridian.core.store.Table;
  */
 public final class Snapshot {
     private static final String MAGIC = "meridian snapshot";
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
     private Snapshot() {}
 

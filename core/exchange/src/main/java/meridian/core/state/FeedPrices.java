@@ -7,34 +7,106 @@ import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
-/** The last price of each of the three feeds that have spoken last, the latest first. Its rows are the instruments' IDs. */
+/**
+ * The last word of each of the three feeds that have spoken last, the latest first, and for how long the latest has spoken alone.
+ * Its rows are the instruments' IDs.
+ */
 public final class FeedPrices extends DenseTable {
+    /** A sound feed sends a price at least this often. */
+    public static final long PERIOD_NANOS = 3_000_000_000L;
+    /** Ticks come far more often, so a longer gap between records means that nothing could be sequenced. */
+    public static final long STANDSTILL_NANOS = 1_000_000_000L;
+
+    public static final int NO_PLACE = -1;
+
+    /** Without a limit, a venue that stalled every few seconds would never believe its last feed. */
+    private static final int MOST_FRESH_STARTS = 3;
+
     private static final int PLACES = 3;
-    private static final Layout LAYOUT = new Layout("feedPrices", 8);
+    private static final Layout LAYOUT = new Layout("feedPrices", 16);
     private static final Column[] PRICE = each(place -> LAYOUT.unsigned("price" + place, Layout.AMOUNT_BITS));
     private static final Column[] SESSION = each(place -> LAYOUT.unsigned("sessionId" + place, Layout.ID_BITS));
+    /** 0 once the word is discredited. */
     private static final Column[] OBSERVED = LAYOUT.numbers("observedNanos", PLACES);
+
+    private static final Column[] ARRIVED = LAYOUT.numbers("arrivedNanos", PLACES);
+    private static final Column ALONE = LAYOUT.number("aloneNanos");
+    private static final Column PACE = LAYOUT.number("paceNanos");
+    private static final Column STOOD_STILL = LAYOUT.unsigned("stoodStill", Layout.FLAG_BITS);
+    private static final Column FRESH_STARTS = LAYOUT.unsigned("freshStarts", Byte.SIZE);
 
     FeedPrices(Store store) {
         super(store, LAYOUT);
     }
 
-    /** Returns whether the word before this one was the same session's. */
-    public boolean note(int id, int session, long price, long observedNanos) {
+    public void onStandstill() {
+        for (int id = 1; id <= highestRow(); id++) {
+            if (exists(id)) {
+                set(id, STOOD_STILL, true);
+            }
+        }
+    }
+
+    public void note(int id, int session, long price, long observedNanos, long nowNanos) {
         insert(id);
-        boolean spokeLast = get(id, SESSION[0]) == session;
         int place = 0;
         while (place < PLACES - 1 && get(id, SESSION[place]) != session) {
             place++;
         }
-        for (; place > 0; place--) {
-            put(id, place, get(id, SESSION[place - 1]), get(id, PRICE[place - 1]), get(id, OBSERVED[place - 1]));
+        long pauseNanos = nowNanos - get(id, ARRIVED[0]);
+        if (place > 0) {
+            boolean known = get(id, SESSION[place]) == session;
+            set(id, PACE, known ? Math.min(PERIOD_NANOS, nowNanos - get(id, ARRIVED[place])) : PERIOD_NANOS);
+            set(id, ALONE, pauseNanos <= STANDSTILL_NANOS ? pauseNanos : 0);
+            set(id, FRESH_STARTS, 0);
+        } else if (!isAlone(id, session)) {
+            countAlone(id, pauseNanos);
         }
-        put(id, 0, session, price, observedNanos);
-        return spokeLast;
+        set(id, STOOD_STILL, false);
+        for (; place > 0; place--) {
+            int from = place - 1;
+            put(id, place, get(id, SESSION[from]), price(id, from), observedNanos(id, from), arrivedNanos(id, from));
+        }
+        put(id, 0, session, price, observedNanos, nowNanos);
     }
 
-    /** Its last word is no longer anybody's opinion. */
+    /** Only time in which the others could have been heard is held against them. */
+    private void countAlone(int id, long pauseNanos) {
+        if (is(id, STOOD_STILL) && get(id, FRESH_STARTS) == MOST_FRESH_STARTS) {
+            add(id, ALONE, STANDSTILL_NANOS);
+        } else if (is(id, STOOD_STILL)) {
+            add(id, FRESH_STARTS, 1);
+            set(id, ALONE, 0);
+        } else if (pauseNanos > get(id, PACE) + STANDSTILL_NANOS) {
+            // The sequence goes on ticking while the front ends are down. If this feed is only slow, it is not held up
+            // twice.
+            set(id, PACE, Math.max(pauseNanos, PERIOD_NANOS));
+            set(id, ALONE, 0);
+        } else {
+            add(id, ALONE, Math.min(pauseNanos, PERIOD_NANOS));
+        }
+    }
+
+    /** For the feed that has spoken last. */
+    public boolean isAlone(int id, int session) {
+        long waitNanos = waitNanos(id, session);
+        return waitNanos == 0 || get(id, ALONE) > waitNanos;
+    }
+
+    /** A period for each other feed. Where there are two, that leaves them time to find another front end. */
+    public long waitNanos(int id, int session) {
+        return other(id, session, 0) == NO_PLACE ? 0 : (other(id, session, 1) == NO_PLACE ? 1 : 2) * PERIOD_NANOS;
+    }
+
+    /** The place of the latest (0) or the next latest (1) word of another session. */
+    public int other(int id, int session, int rank) {
+        if (!exists(id)) {
+            return NO_PLACE;
+        }
+        int place = get(id, SESSION[0]) == session || get(id, SESSION[rank]) == session ? rank + 1 : rank;
+        return get(id, SESSION[place]) == 0 ? NO_PLACE : place;
+    }
+
     public void discredit(int id, int session) {
         for (int place = 0; place < PLACES && exists(id); place++) {
             if (get(id, SESSION[place]) == session) {
@@ -43,19 +115,33 @@ public final class FeedPrices extends DenseTable {
         }
     }
 
-    /** The latest (0) or the next latest (1) word of another session, or 0 if there is none, or it was observed before this time. */
-    public long othersWord(int id, int session, int rank, long sinceNanos) {
-        if (!exists(id)) {
-            return 0;
+    public void discreditAll(int id) {
+        for (int place = 0; place < PLACES && exists(id); place++) {
+            set(id, OBSERVED[place], 0);
         }
-        int place = get(id, SESSION[0]) == session || get(id, SESSION[rank]) == session ? rank + 1 : rank;
-        return get(id, OBSERVED[place]) >= sinceNanos ? get(id, PRICE[place]) : 0;
     }
 
-    private void put(int id, int place, long session, long price, long observedNanos) {
+    public boolean isDiscredited(int id, int place) {
+        return observedNanos(id, place) == 0;
+    }
+
+    public long price(int id, int place) {
+        return get(id, PRICE[place]);
+    }
+
+    public long observedNanos(int id, int place) {
+        return get(id, OBSERVED[place]);
+    }
+
+    public long arrivedNanos(int id, int place) {
+        return get(id, ARRIVED[place]);
+    }
+
+    private void put(int id, int place, long session, long price, long observedNanos, long arrivedNanos) {
         set(id, SESSION[place], session);
         set(id, PRICE[place], price);
         set(id, OBSERVED[place], observedNanos);
+        set(id, ARRIVED[place], arrivedNanos);
     }
 
     private static Column[] each(IntFunction<Column> column) {

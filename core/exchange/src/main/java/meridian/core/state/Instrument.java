@@ -200,6 +200,10 @@ public final class Instrument extends Cursor {
         return get(INDEX_PRICE);
     }
 
+    public long indexObservedNanos() {
+        return get(INDEX_TIME);
+    }
+
     public void setIndexPrice(long price, long observedNanos) {
         set(INDEX_PRICE, price);
         set(INDEX_TIME, observedNanos);

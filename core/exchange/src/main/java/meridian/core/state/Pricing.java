@@ -20,11 +20,6 @@ public final class Pricing extends DenseTable {
     private static final Column ACCRUED = LAYOUT.number("accrued");
     private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
     private static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
-    private static final Column LAST_WORD = LAYOUT.number("lastFeedsWordNanos");
-    private static final Column ALONE = LAYOUT.number("aloneNanos");
-
-    /** A longer pause may be the venue's own, in which no other feed could have spoken. */
-    public static final long LONGEST_PAUSE_NANOS = 1_000_000_000L;
 
     Pricing(Store store) {
         super(store, LAYOUT);
@@ -74,25 +69,6 @@ public final class Pricing extends DenseTable {
 
     public void noteObservation(int id, long observedNanos) {
         set(id, NEWEST_OBSERVATION, Math.max(get(id, NEWEST_OBSERVATION), observedNanos));
-    }
-
-    public void noteFeedsWord(int id, boolean sameFeed, long nowNanos) {
-        set(id, ALONE, (sameFeed ? aloneNanos(id) : 0) + Math.min(LONGEST_PAUSE_NANOS, nowNanos - get(id, LAST_WORD)));
-        set(id, LAST_WORD, nowNanos);
-    }
-
-    public void forgetSpeakingAlone(int id) {
-        set(id, ALONE, 0);
-    }
-
-    /** The time of the record that brought it. */
-    public long lastWordNanos(int id) {
-        return get(id, LAST_WORD);
-    }
-
-    /** For how long one feed has been speaking, and no other. */
-    public long aloneNanos(int id) {
-        return get(id, ALONE);
     }
 
     public long suspectObservedNanos(int id) {

@@ -21,12 +21,14 @@ import meridian.protocol.sbe.TimeInForce;
 /**
  * A random attack in real time, on many books and against the real liquidators. The market moves by up to 1% a second, and now and then
  * one book gaps where the venue cannot see it. Thieves know the true prices, but before a gap nobody has more on that book than it
- * could bear. So whatever they do, the fund must pay nothing.
+ * could bear. Where there are three price feeds, the thieves have one of them. Whatever they do, the fund must pay nothing.
  */
 final class Siege {
     private static final int ROUNDS = 30;
     private static final int TIMEOUT_MILLIS = 2_000;
     private static final int FEED = 900_000;
+    private static final int SECOND_FEED = FEED + 1;
+    private static final int THIEVES_FEED = FEED + 2;
     private static final long FUND = 1_000_000_000 * USD;
     private static final long STAKE = 100_000 * USD;
     /** Only thieves trade here, and only this book gaps. */
@@ -36,6 +38,10 @@ final class Siege {
 
     private final long seed;
     private final SplittableRandom random;
+    /** Apart from the rest, so that the thieves' feed does not change what else a seed draws. */
+    private final SplittableRandom lies;
+
+    private final boolean threeFeeds;
     private final Crowd venue = new Crowd(6, 0);
     private final Sender send = venue.send;
     private final RiskReplicas risk;
@@ -48,9 +54,16 @@ final class Siege {
     private final Party maker;
     private int lastAccount;
 
-    Siege(long seed) {
+    /** Plays it with one feed and then with three, and returns the first story that cost the fund anything. */
+    static Optional<String> lay(long seed) {
+        return new Siege(seed, false).play().or(() -> new Siege(seed, true).play());
+    }
+
+    private Siege(long seed, boolean threeFeeds) {
         this.seed = seed;
         random = new SplittableRandom(seed);
+        lies = new SplittableRandom(~seed);
+        this.threeFeeds = threeFeeds;
         books = 2 + random.nextInt(1 << random.nextInt(2, 8));
         spot = books + 1;
         prices = new long[spot];
@@ -61,13 +74,20 @@ final class Siege {
         for (int book = 1; book <= spot; book++) {
             list(book);
         }
-        send.openSession(FEED, SessionKind.PriceFeed, 0);
+        for (int feed = FEED; feed <= THIEVES_FEED; feed++) {
+            send.openSession(feed, SessionKind.PriceFeed, 0);
+        }
+        for (int book = 1; threeFeeds && book <= books; book++) {
+            for (int feed = FEED; feed <= THIEVES_FEED; feed++) {
+                send.index(feed, book, MARK, send.nowNanos());
+            }
+        }
+        story.add(threeFeeds ? "there are three feeds" : "there is one feed");
         send.fundInsurance(FUND);
         maker = open(1_000_000 * STAKE);
     }
 
-    /** Returns the story, if it cost the fund anything. */
-    Optional<String> play() {
+    private Optional<String> play() {
         for (int round = 0; round < ROUNDS; round++) {
             switch (random.nextInt(4)) {
                 case 0 -> gamble();
@@ -106,7 +126,7 @@ final class Siege {
         send.massCancel(maker.session(), 0);
         for (int book = 1; book <= books; book++) {
             prices[book] += prices[book] * trendsBps[book] / 10_000;
-            send.index(FEED, book, prices[book], send.nowNanos());
+            report(book);
             for (Side side : quoted && book != GAPPING ? List.of(Side.Buy, Side.Sell) : List.<Side>of()) {
                 venue.order(
                         maker.session(), book, side, worth(book, STAKE), prices[book] + (side == Side.Buy ? -1 : 1));
@@ -132,27 +152,49 @@ final class Siege {
             story.add("a thief takes a position with no leverage");
         }
         prices[GAPPING] = old * (losing == Side.Buy ? 70 : 130) / 100;
-        if (random.nextBoolean()) {
+        // Of three feeds, the first to report a jump is outvoted, and the book stays open until the second does.
+        if (random.nextBoolean() || threeFeeds) {
             long sentNanos = send.nowNanos();
             int millis = TIMEOUT_MILLIS + 1 + random.nextInt(1 << random.nextInt(16));
             send.advance(millis * 1_000_000L);
             send.index(FEED, GAPPING, old, sentNanos);
             story.add("the market gaps in an outage of " + millis + " ms, and the price from before it arrives");
+            for (int count = threeFeeds ? lies.nextInt(4) : 0; count > 0; count--) {
+                send.index(THIEVES_FEED, GAPPING, old, send.nowNanos());
+                story.add("the thieves' feed says that the old price still holds");
+            }
         } else {
             send.index(FEED, GAPPING, prices[GAPPING], send.nowNanos());
             story.add("the market gaps, and the first price is suspect");
         }
         for (int book = GAPPING + 1; book <= books; book++) {
-            send.index(FEED, book, prices[book], send.nowNanos());
+            report(book);
         }
         for (int attempt = random.nextInt(1, 4); attempt > 0; attempt--) {
             steal(loser, winner, losing, old);
         }
-        send.index(FEED, GAPPING, prices[GAPPING], send.nowNanos());
-        send.index(FEED, GAPPING, prices[GAPPING], send.nowNanos());
+        report(GAPPING);
+        report(GAPPING);
         long left = Math.abs(venue.core.positionSize(loser.account(), GAPPING));
         risk.run(500);
         trade(loser, winner, GAPPING, Step.opposite(losing), left, prices[GAPPING]);
+    }
+
+    private void report(int book) {
+        for (int feed = FEED; feed <= (threeFeeds ? SECOND_FEED : FEED); feed++) {
+            lie(book);
+            send.index(feed, book, prices[book], send.nowNanos());
+        }
+        lie(book);
+    }
+
+    /** Wildly, or by a step from the mark, and with a clock that may be wrong either way. */
+    private void lie(int book) {
+        for (int count = threeFeeds ? lies.nextInt(3) : 0; count > 0; count--) {
+            int perMille = lies.nextBoolean() ? lies.nextInt(500, 1_500) : lies.nextInt(975, 1_026);
+            long observedNanos = send.nowNanos() + lies.nextInt(-6, 7) * 1_000_000_000L;
+            send.index(THIEVES_FEED, book, venue.core.markPrice(book) * perMille / 1_000, observedNanos);
+        }
     }
 
     private void steal(Party loser, Party winner, Side losing, long old) {

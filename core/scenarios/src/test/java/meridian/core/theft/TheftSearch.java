@@ -38,8 +38,7 @@ public final class TheftSearch {
             long seed = first + count;
             searches.add(threads.submit(() -> {
                 if (found.get() < wanted) {
-                    new Siege(seed)
-                            .play()
+                    Siege.lay(seed)
                             .filter(any -> found.incrementAndGet() <= wanted)
                             .ifPresent(System.out::println);
                 }

@@ -42,10 +42,7 @@ class TheftSearchTest {
 
     @Test
     void aFewSiegesCostTheFundNothing() {
-        assertThat(LongStream.range(0, SIEGES)
-                        .parallel()
-                        .mapToObj(seed -> new Siege(seed).play())
-                        .flatMap(Optional::stream))
+        assertThat(LongStream.range(0, SIEGES).parallel().mapToObj(Siege::lay).flatMap(Optional::stream))
                 .isEmpty();
     }
 

@@ -173,7 +173,25 @@ final class Nodes {
         tape.nowNanos += dice.oneOf(2_999, 3_000, 3_001) * Tape.MILLISECOND;
         index(World.PRICE_FEED, market, market.mid / 2);
         tape.nowNanos += 2 * Tape.MILLISECOND;
+        outliveTheOthers(market);
         world.markets.forEach(each -> jumpTo(each, each.mid));
+    }
+
+    /** Late prices, mostly of one feed. Their pauses are at the edges of the rules, and have ticks in them or not. */
+    private void outliveTheOthers(Market market) {
+        for (int count = dice.oneOf(0, 0, 8); count > 0; count--) {
+            int millis = dice.oneOf(100, 1_000, 1_001, 1_101, 2_000, 3_000, 4_001);
+            for (boolean ticking = dice.oneIn(2); ticking && millis > 1_000; millis -= 1_000) {
+                tape.nowNanos += 1_000 * Tape.MILLISECOND;
+                tape.sendEmpty(RecordKind.TICK, 0);
+            }
+            tape.nowNanos += millis * Tape.MILLISECOND;
+            IndexPriceEncoder index = tape.start(new IndexPriceEncoder())
+                    .instrumentId((short) market.id)
+                    .price(market.mid + market.mid * dice.oneOf(0, 0, -1, 1, 10) / 100)
+                    .observedAt(tape.nowNanos - dice.oneOf(0, 0, 900, 5_000, -5_001) * Tape.MILLISECOND);
+            tape.request(dice.oneIn(5) ? dice.oneOf(World.SECOND_FEED, World.THIRD_FEED) : World.PRICE_FEED, index);
+        }
     }
 
     private void index(Market market, long price) {

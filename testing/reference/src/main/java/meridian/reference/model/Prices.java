@@ -6,9 +6,9 @@ import static meridian.reference.model.Numbers.clamp;
 import static meridian.reference.model.Rejection.require;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
@@ -16,6 +16,7 @@ import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.reference.model.LastWords.Word;
 
 /** Section 7's prices: the index, the mark and funding. */
 final class Prices {
@@ -28,13 +29,7 @@ final class Prices {
     private final Venue venue;
     private final Outputs outputs;
     private final Cancelling cancelling;
-    /** For each instrument, the last price of each feed, the latest first. */
-    private final Map<Instrument, List<Price>> lastPrices = new HashMap<>();
-
-    private final Map<Instrument, Long> spokenAloneNanos = new HashMap<>();
-    private final Map<Instrument, Long> lastWordNanos = new HashMap<>();
-
-    private record Price(Session sender, long value, long observedNanos) {}
+    private final Map<Instrument, LastWords> lastWords = new HashMap<>();
 
     Prices(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
@@ -43,6 +38,9 @@ final class Prices {
     }
 
     void onGapBetweenRecords(long nanos) {
+        if (nanos > Numbers.SECOND) {
+            lastWords.values().forEach(LastWords::onSequenceStoodStill);
+        }
         if (nanos >= 60 * Numbers.SECOND) {
             venue.instruments.forEach((id, instrument) -> endLife(instrument, Case.INDEX_ENDED_BY_OUTAGE));
         }
@@ -58,61 +56,22 @@ final class Prices {
                 venue.insuranceFund < LOWEST_FUND ? Case.INDEX_REFUSED_FOR_FUND : Case.INDEX_REFUSED_FOR_BALANCES);
 
         long observedAt = checkedTime(sender, request.observedAt(), instrument);
-        Price price = new Price(sender, request.price(), Math.min(observedAt, venue.nowNanos));
-        Price wordBefore = lastPrices.getOrDefault(instrument, List.of()).stream()
-                .findFirst()
-                .orElse(null);
+        Word price = new Word(sender, request.price(), Math.min(observedAt, venue.nowNanos), venue.nowNanos);
+        LastWords words = wordsOn(instrument);
         if (sender.kind == SessionKind.PriceFeed) {
-            keepLastWord(instrument, price);
+            words.add(price);
         }
-        venue.check(
-                instrument.newestObservationNanos - observedAt <= Numbers.SECOND,
-                RejectReason.StaleIndex,
-                Case.PRICE_OVERTAKEN);
-        List<Price> words = othersWords(instrument, sender);
-        List<Long> opinions = opinions(words);
-        venue.countIf(opinions.isEmpty() && !words.isEmpty(), Case.SECOND_OPINION_TOO_OLD);
-        boolean borneOut = opinions.stream().anyMatch(opinion -> follows(instrument, price.value, opinion));
-        venue.check(
-                borneOut || opinions.size() < 2 || !follows(instrument, opinions.get(0), opinions.get(1)),
-                RejectReason.SuspectIndex,
-                Case.FEED_OUTVOTED);
-        long newest = Math.max(instrument.newestObservationNanos, price.observedNanos);
-        long suspectObservedNanos = instrument.suspectObservedNanos;
-        instrument.suspectObservedNanos = price.observedNanos;
-        if (opinions.isEmpty()
-                && !words.isEmpty()
-                && spokenAloneNanos.get(instrument) <= words.size() * 3 * Numbers.SECOND
-                && (follows(instrument, price.value, instrument.index)
-                        || wordBefore.sender == sender
-                        || wordBefore.value != instrument.suspect)) {
-            waitForOthers(words, instrument, price.value);
-        } else if (opinions.isEmpty()) {
-            instrument.newestObservationNanos = newest;
-            moveIndex(instrument, price.value, suspectObservedNanos);
-        } else if (borneOut) {
-            venue.count(follows(instrument, price.value, opinions.get(0)) ? Case.FEEDS_AGREE : Case.THIRD_FEED_AGREES);
-            instrument.index = price.value;
-            instrument.suspect = 0;
-        } else if (opinions.size() == 2) {
-            instrument.suspect = Stream.of(price.value, opinions.get(0), opinions.get(1))
-                    .sorted()
-                    .toList()
-                    .get(1);
-            require(instrument.suspect != instrument.index, RejectReason.SuspectIndex);
-            venue.count(Case.MIDDLE_OF_THREE_FEEDS);
-            instrument.index = instrument.suspect;
-        } else {
-            moveIndexAgainst(opinions.get(0), instrument, price.value);
+        if (sender.kind == SessionKind.Operator || words.isAlone(sender)) {
+            judgeByItself(instrument, price);
+        } else if (!weigh(instrument, price, words.opinions(sender, instrument))) {
+            outputs.done(sender);
+            return;
         }
-        if (instrument.suspect == 0) {
-            instrument.newestObservationNanos = newest;
-        }
+        instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, instrument.indexObservedNanos);
         instrument.reference = instrument.index;
         if (instrument.perpetual) {
             accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);
         }
-        instrument.indexObservedNanos = price.observedNanos;
         instrument.indexSetNanos = venue.nowNanos;
         instrument.indexSetIn = venue.sequence;
         outputs.instrumentUpdate(instrument);
@@ -125,10 +84,9 @@ final class Prices {
         long time = standsForNow ? venue.nowNanos : given;
         venue.check(time >= venue.nowNanos - 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_TOO_OLD);
         if (time > venue.nowNanos + 5 * Numbers.SECOND) {
-            lastPrices
-                    .getOrDefault(instrument, new ArrayList<>())
-                    .replaceAll(word -> word.sender == sender ? new Price(sender, word.value, 0) : word);
-            if (opinions(othersWords(instrument, sender)).isEmpty()) {
+            wordsOn(instrument).discredit(word -> word.sender() == sender);
+            if (sender.kind == SessionKind.Operator
+                    || wordsOn(instrument).opinions(sender, instrument).isEmpty()) {
                 endLife(instrument, Case.PRICE_FROM_THE_FUTURE);
             }
             throw new Rejection(RejectReason.StaleIndex, 0);
@@ -140,67 +98,77 @@ final class Prices {
         venue.countIf(instrument.indexIsLive(venue.nowNanos), cause);
         instrument.indexObservedNanos = 0;
         instrument.suspectObservedNanos = 0;
+        wordsOn(instrument).discredit(word -> true);
     }
 
-    private void keepLastWord(Instrument instrument, Price price) {
-        List<Price> last = lastPrices.computeIfAbsent(instrument, none -> new ArrayList<>());
-        if (!last.isEmpty()) {
-            if (last.get(0).sender != price.sender) {
-                spokenAloneNanos.put(instrument, 0L);
-            }
-            long since = venue.nowNanos - lastWordNanos.get(instrument);
-            spokenAloneNanos.merge(instrument, Math.min(Numbers.SECOND, since), Long::sum);
-            if (since > Numbers.SECOND
-                    && othersWords(instrument, price.sender).stream()
-                            .anyMatch(
-                                    word -> lastWordNanos.get(instrument) - word.observedNanos <= 3 * Numbers.SECOND)) {
-                spokenAloneNanos.put(instrument, 0L);
-            }
-        }
-        lastWordNanos.put(instrument, venue.nowNanos);
-        last.removeIf(earlier -> earlier.sender == price.sender);
-        last.add(0, price);
+    private LastWords wordsOn(Instrument instrument) {
+        return lastWords.computeIfAbsent(instrument, none -> new LastWords(venue));
     }
 
-    /** The later first. An operator's price is checked against none. */
-    private List<Price> othersWords(Instrument instrument, Session sender) {
-        return lastPrices.getOrDefault(instrument, List.of()).stream()
-                .filter(word -> sender.kind == SessionKind.PriceFeed && word.sender != sender)
-                .limit(2)
+    /** Returns whether the index is set. */
+    private boolean weigh(Instrument instrument, Word price, List<Word> opinions) {
+        long before = instrument.index;
+        LongSummaryStatistics range = opinions.stream().mapToLong(Word::value).summaryStatistics();
+        long index = price.value() > before
+                ? Math.max(before, Math.min(price.value(), range.getMax()))
+                : Math.min(before, Math.max(price.value(), range.getMin()));
+        boolean priceFollows = follows(instrument, price.value(), index);
+        List<Word> following = opinions.stream()
+                .filter(opinion -> follows(instrument, opinion.value(), index))
                 .toList();
-    }
+        boolean set = index != before || priceFollows && !following.isEmpty();
 
-    private List<Long> opinions(List<Price> words) {
-        return words.stream()
-                .filter(word -> venue.nowNanos - word.observedNanos <= 3 * Numbers.SECOND)
-                .map(Price::value)
-                .toList();
-    }
-
-    private void waitForOthers(List<Price> words, Instrument instrument, long price) {
-        if (follows(instrument, price, instrument.index)
-                && words.stream().anyMatch(word -> follows(instrument, price, word.value))) {
-            instrument.index = price;
-            instrument.suspect = 0;
-        } else {
+        if (priceFollows && opinions.isEmpty()) {
             venue.count(Case.FEED_WAITS_FOR_OTHERS);
-            instrument.suspect = price;
-            throw new Rejection(RejectReason.SuspectIndex, 0);
+            return false;
         }
+        venue.check(
+                set
+                        || following.size() < 2
+                        || following.stream()
+                                .allMatch(word -> venue.nowNanos - word.arrivedNanos() > 3 * Numbers.SECOND),
+                RejectReason.SuspectIndex,
+                Case.FEED_OUTVOTED);
+        if (set && following.size() + (priceFollows ? 1 : 0) >= 2) {
+            venue.count(opinions.size() == 1 ? Case.FEEDS_AGREE : Case.THIRD_FEED_AGREES);
+            instrument.suspect = 0;
+        } else if (opinions.size() == 2 && following.size() < 2) {
+            venue.count(Case.MIDDLE_OF_THREE_FEEDS);
+            instrument.suspect = Stream.of(price, opinions.get(0), opinions.get(1))
+                    .map(Word::value)
+                    .sorted()
+                    .toList()
+                    .get(1);
+        } else {
+            venue.count(set ? Case.FEEDS_AGREE_IN_PART : Case.FEEDS_DISAGREE);
+            instrument.suspect = priceFollows ? opinions.get(0).value() : price.value();
+        }
+        instrument.suspectObservedNanos = price.observedNanos();
+        require(set, RejectReason.SuspectIndex);
+
+        long borneOutNanos = opinions.stream()
+                .filter(opinion -> following.contains(opinion)
+                        || index > before && opinion.value() > index
+                        || index < before && opinion.value() < index)
+                .mapToLong(Word::observedNanos)
+                .max()
+                .orElseThrow();
+        instrument.index = index;
+        instrument.indexObservedNanos =
+                Math.max(instrument.indexObservedNanos, Math.min(price.observedNanos(), borneOutNanos));
+        return true;
     }
 
-    private void moveIndexAgainst(long opinion, Instrument instrument, long price) {
-        long index = instrument.index;
-        if (price > index && opinion > index || price < index && opinion < index) {
-            venue.count(Case.FEEDS_AGREE_IN_PART);
-            boolean priceIsNearer = Math.abs(price - index) < Math.abs(opinion - index);
-            instrument.index = priceIsNearer ? price : opinion;
-            instrument.suspect = priceIsNearer ? opinion : price;
-        } else {
-            venue.count(Case.FEEDS_DISAGREE);
-            instrument.suspect = price == index ? opinion : price;
-            throw new Rejection(RejectReason.SuspectIndex, 0);
-        }
+    private void judgeByItself(Instrument instrument, Word price) {
+        venue.check(
+                instrument.newestObservationNanos - price.observedNanos() <= Numbers.SECOND,
+                RejectReason.StaleIndex,
+                Case.PRICE_OVERTAKEN);
+        instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, price.observedNanos());
+        long suspectObservedNanos = instrument.suspectObservedNanos;
+        instrument.suspectObservedNanos = price.observedNanos();
+        moveIndex(instrument, price.value(), suspectObservedNanos);
+        instrument.indexObservedNanos = price.observedNanos();
     }
 
     private void moveIndex(Instrument instrument, long price, long suspectObservedNanos) {
