@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -342,7 +341,7 @@ class KeepingUpTest {
         evenIfAllThatTheySeeIsSecondsOld(longs, 60_000, 99, 8_000);
     }
 
-    /** Their orders use up the core's work for a message, and it passes over the names after them. */
+    /** Their orders use up the core's work for a message. */
     @ParameterizedTest(name = "{0} of them among {1} others")
     @CsvSource({"60, 0", "600, 2000"})
     void andForAccountsWithAThousandOrders(int longs, int others) throws IOException {
@@ -362,7 +361,6 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(value = "C2: a roll call passes over names", withExceptions = AssertionError.class)
     void norOnALargerVenue() throws IOException {
         fallAfterUnseenOrders(600, 2_000);
     }

@@ -4,12 +4,14 @@ import static meridian.core.fixture.Exchange.COINS;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import meridian.core.fixture.Cores;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.trading.Liquidations;
@@ -38,9 +40,13 @@ class ManyOrdersTest {
     private final Core core = new Core(collectInto(fromCore));
     private final meridian.reference.model.Exchange model =
             new meridian.reference.model.Exchange(collectInto(fromModel));
+    private Core restored;
     private final Sender send = new Sender((sequence, time, kind, writer, payload, offset, length) -> {
         core.onRecord(sequence, time, kind, writer, payload, offset, length);
         model.onRecord(sequence, time, kind, writer, payload, offset, length);
+        if (restored != null) {
+            restored.onRecord(sequence, time, kind, writer, payload, offset, length);
+        }
         assertThat(fromCore.equals(fromModel)).as("record %d", sequence).isTrue();
         fromCore.clear();
         fromModel.clear();
@@ -133,6 +139,34 @@ class ManyOrdersTest {
         liquidate(BOOK);
         liquidate(BOOK);
         assertThat(core.cover()).isZero();
+    }
+
+    /** Each has 1,000 orders to cancel, so one record has time for ten. */
+    @Test
+    void thoseWhomARollCallHasNoTimeForAreLeftToTheNext() throws IOException {
+        int[] names = IntStream.range(10, 35).toArray();
+        for (int name : names) {
+            send.openAccount(name, 0, 1_000);
+            send.openSession(name, SessionKind.Trader, name);
+            send.deposit(name, DOLLARS, INITIAL / 100);
+            send.deposit(name, COINS, 1_000);
+            order(HEDGE, BOOK, Side.Sell, PRICE, SIZE / 100);
+            order(name, BOOK, Side.Buy, PRICE, SIZE / 100);
+            IntStream.range(0, 1_000).forEach(each -> order(name, SPOT, Side.Sell, PRICE + 1, 1));
+        }
+        send.index(BOOK, 9_100);
+        assertThat(core.openOrders()).isEqualTo(25_000);
+
+        send.liquidate(Liquidations.ROLL_CALL, 0, 0, names);
+        assertThat(core.openOrders()).isEqualTo(15_000);
+        restored = Cores.copy(core);
+        send.liquidate(Liquidations.ROLL_CALL, 0, 0, names[24], names[23], TRADER);
+        send.liquidate(Liquidations.ROLL_CALL, 0, 0);
+
+        assertThat(core.openOrders()).isZero();
+        assertThat(IntStream.of(names)).noneMatch(core::belowMaintenance);
+        assertThat(restored.chain()).isEqualTo(core.chain());
+        core.verify();
     }
 
     @Test

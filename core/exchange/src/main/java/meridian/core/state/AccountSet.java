@@ -9,6 +9,10 @@ public final class AccountSet extends SummedSlabs {
         super(store);
     }
 
+    public boolean contains(int account) {
+        return (getLong(account / Long.SIZE) & 1L << account) != 0;
+    }
+
     public void add(int account) {
         setLong(account / Long.SIZE, getLong(account / Long.SIZE) | 1L << account);
     }

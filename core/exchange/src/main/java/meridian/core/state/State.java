@@ -25,6 +25,7 @@ public final class State {
     final Levels levels = store.add(new Levels(store));
     public final Orders orders = store.add(new Orders(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
+    public final RollCallQueue rollCallQueue = store.add(new RollCallQueue(store));
     public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));
     public final SweepQuotas sweepQuotas = store.add(new SweepQuotas(store, venue));
     public final Footprint footprint = store.add(new Footprint(this));

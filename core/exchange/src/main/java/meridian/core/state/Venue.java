@@ -26,7 +26,6 @@ public final class Venue extends Cursor {
     private static final Column FENCES = LAYOUT.unsigned("fences", 48);
     private static final Column UNMATCHED = LAYOUT.number("unmatched");
     private static final Column CAPACITY = LAYOUT.unsigned("capacity", Integer.SIZE);
-    private static final Column UNFINISHED = LAYOUT.unsigned("unfinishedAccountId", Layout.ID_BITS);
     private static final Column SWEPT_UNTIL = LAYOUT.number("sweptUntilNanos");
     private static final Column DRIFT_LAP = LAYOUT.derived("driftLap", Long.SIZE);
     private static final Column DRIFT_LEAD = LAYOUT.derived("driftLead", Long.SIZE);
@@ -148,15 +147,6 @@ public final class Venue extends Cursor {
 
     public void setCapacity(int orders) {
         set(CAPACITY, orders);
-    }
-
-    /** The account that a roll call had to leave in distress, or 0. */
-    public int unfinishedAccount() {
-        return getInt(UNFINISHED);
-    }
-
-    public void setUnfinishedAccount(int account) {
-        set(UNFINISHED, account);
     }
 
     public long witnessesChangedAt() {

@@ -4,6 +4,7 @@ import meridian.core.state.Account;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
+import meridian.core.state.RollCallQueue;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.wire.Responses;
@@ -20,7 +21,11 @@ public final class Liquidations {
     /** In place of an account, it has the core look for distress among those that are named. */
     public static final int ROLL_CALL = -1;
 
-    private static final int MOST_WORK_OF_ROLL_CALL = 1_000;
+    /** In cancelled orders, of which any liquidation may have as many. */
+    private static final int MOST_WORK_OF_ROLL_CALL = MassCancels.ORDERS_PER_RECORD;
+    /** What an execution, a liquidation or a turn counts for. */
+    private static final int WORK_OF_STEP = 10;
+
     private static final int[] ONLY_LARGEST_HOLDERS = {LARGEST_HOLDERS};
 
     private final int[] names = new int[LiquidateDecoder.counterpartiesLength()];
@@ -77,18 +82,19 @@ public final class Liquidations {
 
     /** It waits for a quarter of maintenance, so that a replica that is not behind can come first, with its ranking. */
     private void onRollCall(LiquidateDecoder call) {
-        mostWork = work() + MOST_WORK_OF_ROLL_CALL;
-        for (int index = 0; index < LiquidateDecoder.counterpartiesLength() && work() < mostWork; index++) {
+        RollCallQueue queue = state.rollCallQueue;
+        for (int index = 0; index < LiquidateDecoder.counterpartiesLength(); index++) {
             if (account.find(call.counterparties(index)) && isBelowMaintenanceOver(4)) {
-                liquidateEachPosition();
-                if (work() >= mostWork && state.venue.unfinishedAccount() == 0) {
-                    state.venue.setUnfinishedAccount(account.id());
-                }
+                queue.add(account.id());
             }
         }
-        if (work() < mostWork && account.find(state.venue.unfinishedAccount())) {
+        mostWork = work() + MOST_WORK_OF_ROLL_CALL;
+        for (; !queue.isEmpty() && work() < mostWork; mostWork -= WORK_OF_STEP) {
+            account.moveTo(queue.removeFirst());
             liquidateEachPosition();
-            state.venue.setUnfinishedAccount(work() < mostWork ? 0 : account.id());
+            if (work() >= mostWork) {
+                queue.add(account.id());
+            }
         }
     }
 
@@ -100,14 +106,14 @@ public final class Liquidations {
                     return;
                 }
                 liquidate((short) id, ONLY_LARGEST_HOLDERS);
-                mostWork--;
+                mostWork -= WORK_OF_STEP;
             }
         }
     }
 
     /** It rises with each execution, and with each order that goes. */
     private long work() {
-        return state.venue.executions() - state.openOrders.count();
+        return WORK_OF_STEP * state.venue.executions() - state.openOrders.count();
     }
 
     private boolean isBelowMaintenanceOver(int divisor) {

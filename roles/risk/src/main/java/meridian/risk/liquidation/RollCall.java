@@ -11,15 +11,15 @@ import org.agrona.collections.IntArrayList;
  * What is left to a replica that stays behind. By the time that it sees a fall, the margins may be used up. So it names all the
  * accounts that it knows, over and over, and the core liquidates those that are nearly bankrupt by then. That takes no looks.
  *
- * <p>The core does a bounded amount of work for one message, and passes over the names that are left. So a message ends with an account
- * that has many orders.
+ * <p>The core does a bounded amount of work for one message, and leaves the rest to the next. So the more orders
+ * there are to cancel, the more messages a round has.
  */
 final class RollCall {
     /** A whole message of accounts with no more than this cannot use up the core's work with their orders. */
-    static final int FEW_ORDERS = 8;
+    static final int FEW_ORDERS = 80;
 
     /** Half of the core's work for a message. The rest is for executions. */
-    private static final int MOST_ORDERS_AHEAD = 500;
+    private static final int MOST_ORDERS_AHEAD = 5_000;
     /** A small venue's names are spread over about so many, for the work that this replica cannot foresee. */
     private static final int MESSAGES_PER_ROUND = 128;
     /** In a fall of 1% a second, the last quarter of the maintenance margin lasts over twice as long. */

@@ -8,8 +8,10 @@ import static meridian.reference.model.Numbers.towardZero;
 
 import java.math.RoundingMode;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.CancelReason;
@@ -23,14 +25,14 @@ final class Liquidation {
     private static final long COUNT_MODULUS = 1L << 32;
     private static final int MAX_STALLS = 7;
     private static final int MAX_LARGEST_HOLDERS = 1_000;
-    private static final int MAX_ROLL_CALL_WORK = 1_000;
+    private static final int MAX_ROLL_CALL_WORK = 10_000;
 
     private final Venue venue;
     private final Outputs outputs;
     private final Cancelling cancelling;
     private final Matching matching;
     private final Settlement settlement;
-    private Account unfinished;
+    private final Set<Account> queue = new LinkedHashSet<>();
 
     Liquidation(Venue venue, Outputs outputs, Cancelling cancelling, Matching matching, Settlement settlement) {
         this.venue = venue;
@@ -55,19 +57,19 @@ final class Liquidation {
     }
 
     private void callRoll(List<Integer> names) {
-        RollCall call = new RollCall();
         for (int name : names) {
             Account account = venue.accounts.get(name);
-            if (account != null && !call.isOver() && account.equity() < account.maintenance() / 4) {
-                call.giveTurn(account);
-                if (call.isOver() && unfinished == null) {
-                    unfinished = account;
-                }
+            if (account != null && account.equity() < account.maintenance() / 4) {
+                queue.add(account);
             }
         }
-        if (unfinished != null && !call.isOver()) {
-            call.giveTurn(unfinished);
-            unfinished = call.isOver() ? unfinished : null;
+        for (RollCall call = new RollCall(); !queue.isEmpty() && !call.isOver(); call.turns++) {
+            Account account = queue.iterator().next();
+            call.giveTurn(account);
+            queue.remove(account);
+            if (call.isOver()) {
+                queue.add(account);
+            }
         }
     }
 
@@ -75,10 +77,11 @@ final class Liquidation {
         private final long firstExecutionId = venue.lastExecutionId;
         private final int ordersBefore = venue.openOrders;
         private int liquidations;
+        private int turns;
 
         boolean isOver() {
-            return liquidations + venue.lastExecutionId - firstExecutionId + ordersBefore - venue.openOrders
-                    >= MAX_ROLL_CALL_WORK;
+            long executions = venue.lastExecutionId - firstExecutionId;
+            return ordersBefore - venue.openOrders + 10 * (executions + liquidations + turns) >= MAX_ROLL_CALL_WORK;
         }
 
         void giveTurn(Account account) {
