@@ -42,3 +42,13 @@ It now goes on looking (`UndeliveredOutputTest.anArchiveThatMayNotServeStillSees
 
 **Another history's mark of how far it had given up output stayed in force.** Neither snapshotter then replayed a gap before that number, and a trader was told that a fill was gone.
 The mark is now forgotten when a chunk is moved aside, or if there is no chunk to vouch for it (`OtherHistoryTest.whatItHadGivenUpIsForgotten`).
+
+Reading that code again found three more, each then shown by a test.
+
+**A dead relay kept a snapshotter waiting at another history's snapshot.** The running relay no longer reached back to it, so it could not be judged. The dead one's files did, so no later one was fetched, but its blocks did not follow on.
+A relay that has been passed over no longer counts towards where the stream starts (`OtherHistoryTest.aDeadRelayDoesNotKeepItWaitingAtTheOtherHistorysSnapshot`).
+
+**The mark survived if all chunks were from before the histories parted.** Now only a chunk that reaches as far as the mark vouches for it (`OtherHistoryTest.evenIfAllOfItsChunksAreOfTheHistoryThatTheyShare`).
+
+**The tools of history took any snapshot on offer,** so `replay` could show another history's state, and `hashes --replay` could say that sound replicas differ. They now hold its stamp against the stream
+(`LookingBackTest.orWhileOneOffersASnapshotOfAnotherHistory`). So they cannot use one that the stream has left behind, even for its own number.

@@ -7,9 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
@@ -32,7 +36,11 @@ class LookingBackTest {
 
     @BeforeEach
     void start() {
-        ClusterLayout layout = new ClusterLayout(directory.resolve("cluster"))
+        start("cluster");
+    }
+
+    private void start(String name) {
+        ClusterLayout layout = new ClusterLayout(directory.resolve(name))
                 .nodes(NodeRole.SEQUENCER, 1)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
@@ -69,6 +77,41 @@ class LookingBackTest {
         }
 
         assertThat(Shell.succeed(cluster.directory(), "hashes --replay")).contains("all that answered agree");
+    }
+
+    /** Its holder checked its disk at its start, as one would that ran on while the histories parted. */
+    @Test
+    void orWhileOneOffersASnapshotOfAnotherHistory() throws IOException {
+        Shell.succeed(cluster.directory(), "snapshot");
+        Path foreign = filesOfNodes().stream()
+                .filter(file -> file.toString().endsWith(".snapshot"))
+                .max(Comparator.comparing(Path::getFileName))
+                .orElseThrow();
+        String name = foreign.getFileName().toString();
+        long sequence = Long.parseLong(name.replace(".snapshot", ""));
+        byte[] bytes = Files.readAllBytes(foreign);
+        cluster.close();
+        start("second");
+        Await.until(
+                "the same number",
+                PATIENCE,
+                () -> Optional.of("not yet")
+                        .filter(why -> new Cluster(cluster.config())
+                                .statuses(cluster.config().replicas()).stream()
+                                        .anyMatch(status -> status.number("certified") <= sequence)));
+        for (String holder : List.of("risk-1", "risk-2")) {
+            Files.write(
+                    cluster.config()
+                            .node(holder)
+                            .orElseThrow()
+                            .directory()
+                            .resolve("snapshots")
+                            .resolve(name),
+                    bytes);
+        }
+
+        assertThat(Shell.succeed(cluster.directory(), "hashes --replay --at " + sequence))
+                .contains("all that answered agree");
     }
 
     @Test

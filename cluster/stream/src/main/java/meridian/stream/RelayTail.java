@@ -30,6 +30,9 @@ public final class RelayTail implements StreamTail {
 
     private final Node node;
     private final LocalRelay[] relays;
+    /** Those that have offered another history in place of the next record. */
+    private final List<LocalRelay> passedOver = new ArrayList<>();
+
     private final RelayConnection[] connections;
     private final Detour detour;
     private final Block block = new Block();
@@ -85,6 +88,7 @@ public final class RelayTail implements StreamTail {
         resumed = false;
         opened.clear();
         recent.clear();
+        passedOver.clear();
         detour.close();
     }
 
@@ -176,16 +180,24 @@ public final class RelayTail implements StreamTail {
 
     private boolean openLocalBlock(long sequence) {
         for (LocalRelay relay : relays) {
-            if (relay.readRecent(sequence, block) && openIfChained(sequence)) {
+            if (relay.readRecent(sequence, block) && openFrom(relay, sequence)) {
                 return true;
             }
         }
         for (LocalRelay relay : relays) {
-            if (relay.readOld(sequence, block, upkeepNanos) && openIfChained(sequence)) {
+            if (relay.readOld(sequence, block, upkeepNanos) && openFrom(relay, sequence)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean openFrom(LocalRelay relay, long sequence) {
+        boolean fits = openIfChained(sequence);
+        if (!fits && !passedOver.contains(relay)) {
+            passedOver.add(relay);
+        }
+        return fits;
     }
 
     private boolean openIfChained(long sequence) {
@@ -202,6 +214,7 @@ public final class RelayTail implements StreamTail {
         chained = true;
         rewound = false;
         resumed = false;
+        passedOver.clear();
         recent.add(block);
         openFirstSequence = block.firstSequence();
         lastDigest = block.digest();
@@ -227,10 +240,11 @@ public final class RelayTail implements StreamTail {
     public long oldest() {
         isInTouch();
         long newest = newestLocalSequence();
-        // The old files of a relay that ends before the reader's position are no help.
+        // The old files of a relay that ends before the reader's position are no help, nor are those that do not follow
+        // on.
         long oldest = Long.MAX_VALUE;
         for (LocalRelay relay : relays) {
-            if (relay.lastSequence() >= Math.min(newest, records.nextSequence())) {
+            if (relay.lastSequence() >= Math.min(newest, records.nextSequence()) && !passedOver.contains(relay)) {
                 oldest = Math.min(oldest, relay.oldestSequence());
             }
         }

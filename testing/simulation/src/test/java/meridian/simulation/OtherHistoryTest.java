@@ -124,6 +124,22 @@ class OtherHistoryTest {
         expectOnlyOurHistory(name -> name.startsWith("output"));
     }
 
+    /** The running relay no longer reaches back to the snapshot, and the dead one's word does not count. */
+    @ParameterizedTest
+    @EnumSource(Source.class)
+    void aDeadRelayDoesNotKeepItWaitingAtTheOtherHistorysSnapshot(Source source) {
+        partFrom(source, Long.MAX_VALUE);
+        runUntil(otherEnd + 10);
+        machines(NodeRole.RELAY).get(1).process().kill();
+        restartSnapshottersWith(with(venue.cluster, Setting.RETAIN_MESSAGES, 0));
+        runUntilTheStreamStartsAfter(otherEnd + 1);
+
+        restartWith(snapshotter(), otherDisk);
+
+        long sequence = venue.oracle.sequence();
+        simulation.await(() -> snapshotter().whyNotAt(sequence));
+    }
+
     @ParameterizedTest
     @EnumSource(Source.class)
     void itsLastStateIsNotKeptForAnOperator(Source source) {
@@ -146,6 +162,22 @@ class OtherHistoryTest {
         partFrom(source, Long.MAX_VALUE);
         String marker = "output/0000000000001000000.given-up";
         Map<String, byte[]> disk = new TreeMap<>(withOutput ? otherDisk : Map.of());
+        disk.put(marker, new byte[0]);
+
+        restartWith(snapshotter(), disk);
+        runFor(5);
+
+        assertThat(snapshotter().config().directory().resolve(marker)).doesNotExist();
+        simulation.settle();
+    }
+
+    /** Output that was never certified can be given up beyond the last chunk, and so after the histories parted. */
+    @Test
+    void evenIfAllOfItsChunksAreOfTheHistoryThatTheyShare() {
+        open(SEED, Layout.COMPACT, Long.MAX_VALUE);
+        runUntil(venue.oracle.sequence() + ABANDONED_RECORDS);
+        String marker = "output/0000000000001000000.given-up";
+        Map<String, byte[]> disk = filesOf(snapshotter(), "snapshots", "output");
         disk.put(marker, new byte[0]);
 
         restartWith(snapshotter(), disk);

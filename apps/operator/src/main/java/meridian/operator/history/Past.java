@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,9 @@ import meridian.platform.net.Tls;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
+import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.PeerClient;
+import meridian.replica.snapshot.SavedState;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.stream.net.StreamReader;
 
@@ -90,25 +93,53 @@ public final class Past implements AutoCloseable {
                 handler.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             }
         };
-        List<InetSocketAddress> relays = cluster.config().nodes(NodeRole.RELAY).stream()
-                .map(NodeConfig::peerAddress)
-                .toList();
-        try (StreamReader reader = StreamReader.ofRecords(Clock.SYSTEM, network, relays, from, bounded)) {
-            long progressNanos = System.nanoTime();
-            while (reader.nextSequence() <= to && wanted.getAsBoolean()) {
-                long nowNanos = System.nanoTime();
-                boolean progressed = reader.doWork(nowNanos) > 0;
-                progressNanos = progressed ? nowNanos : progressNanos;
-                if (reader.gone()) {
-                    throw new OperatorException("record " + reader.nextSequence()
-                            + " is no longer online; the oldest is " + reader.oldest());
-                }
-                if (nowNanos - progressNanos > PATIENCE_NANOS) {
-                    throw new OperatorException("no relay has record " + reader.nextSequence());
-                }
-                network.poll(progressed ? 0 : POLL_NANOS);
+        try (StreamReader reader = StreamReader.ofRecords(Clock.SYSTEM, network, relays(), from, bounded)) {
+            if (!readThrough(to, reader, wanted)) {
+                throw new OperatorException(
+                        "record " + reader.nextSequence() + " is no longer online; the oldest is " + reader.oldest());
             }
         }
+    }
+
+    /** False if the next record is no longer online. */
+    private boolean readThrough(long to, StreamReader reader, BooleanSupplier wanted) {
+        long progressNanos = System.nanoTime();
+        while (reader.nextSequence() <= to && wanted.getAsBoolean()) {
+            long nowNanos = System.nanoTime();
+            boolean progressed = reader.doWork(nowNanos) > 0;
+            progressNanos = progressed ? nowNanos : progressNanos;
+            if (reader.gone()) {
+                return false;
+            }
+            if (nowNanos - progressNanos > PATIENCE_NANOS) {
+                throw new OperatorException("no relay has record " + reader.nextSequence());
+            }
+            network.poll(progressed ? 0 : POLL_NANOS);
+        }
+        return true;
+    }
+
+    private List<InetSocketAddress> relays() {
+        return cluster.config().nodes(NodeRole.RELAY).stream()
+                .map(NodeConfig::peerAddress)
+                .toList();
+    }
+
+    /** A holder checks its files only at its start. The stream may begin just after a snapshot, and then the next block tells. */
+    private boolean isOfThisHistory(Stamp stamp) {
+        long last = stamp.sequence();
+        List<Long> digests = new ArrayList<>();
+        for (long from = last; from <= last + 1 && digests.isEmpty(); from++) {
+            try (StreamReader reader = new StreamReader(
+                    Clock.SYSTEM,
+                    network,
+                    relays(),
+                    from,
+                    block -> digests.add(block.contains(last) ? block.digest() : block.previousDigest()))) {
+                readThrough(from, reader, () -> true);
+            }
+        }
+        return !digests.isEmpty() && digests.get(0) == stamp.digest();
     }
 
     /** The exchange as it was after a record. The handler gets the output of later records only. */
@@ -123,6 +154,8 @@ public final class Past implements AutoCloseable {
                 .filter(snapshot -> snapshot.sequence() <= sequence)
                 .sorted(Comparator.comparingLong(Snapshot::sequence).reversed())
                 .flatMap(snapshot -> load(snapshot, outputs).stream())
+                .filter(state -> isOfThisHistory(state.stamp()))
+                .map(SavedState::core)
                 .findFirst()
                 .orElseGet(() -> new Core(outputs));
         read(core.sequence() + 1, sequence, core);
@@ -135,7 +168,7 @@ public final class Past implements AutoCloseable {
     }
 
     /** Empty if it is damaged or stops coming, since another snapshot gives the same state after a longer replay. */
-    private Optional<Core> load(Snapshot snapshot, OutputHandler outputs) {
+    private Optional<SavedState> load(Snapshot snapshot, OutputHandler outputs) {
         try {
             Path file = Files.createTempFile("meridian", ".snapshot");
             try {
@@ -144,7 +177,7 @@ public final class Past implements AutoCloseable {
                     part = await(peers.snapshotPart(snapshot.holder(), snapshot.sequence(), Files.size(file)));
                     Files.write(file, part, StandardOpenOption.APPEND);
                 } while (part.length > 0);
-                return Optional.of(SnapshotStore.read(file, outputs));
+                return Optional.of(SnapshotStore.load(file, outputs));
             } finally {
                 Files.delete(file);
             }

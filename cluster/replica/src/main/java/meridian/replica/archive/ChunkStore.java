@@ -56,7 +56,7 @@ final class ChunkStore implements ArchivedFiles {
         deleteUncertified();
         List<Chunk> found =
                 files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
-        if (found.isEmpty()) {
+        if (found.stream().noneMatch(chunk -> chunk.throughSequence() >= givenUp.through())) {
             givenUp.forget();
         }
         holdings = new Holdings(found, List.of(), 0);

@@ -88,7 +88,7 @@ public final class SnapshotStore {
         return load(file, outputs).core();
     }
 
-    static SavedState load(Path file, OutputHandler outputs) {
+    public static SavedState load(Path file, OutputHandler outputs) {
         verify(file);
         return unchecked(() -> {
             try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
