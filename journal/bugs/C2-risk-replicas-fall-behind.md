@@ -68,17 +68,26 @@ A tester of the venue's money, on real processes, found two holes in the roll ca
 
 **A replica behind a slow link thought itself current.** Word of the head comes over the same link as the records. With 8 s of delay the replicas stayed ready and called no roll, and the fund lost $224,640.
 A risk replica now puts its monotonic time into its `NodeAlive`, and sees how long that takes to come back (`Echo`). Over 500 ms, its liquidator counts as behind, and over 2 s it is not ready. We did not compare venue time with the replica's clock, since either may be wrong.
-Queries are still answered then, from a state as old as the delay. `RiskBehindTest.behindASlowLinkOneCallsTheRollAndIsNotReady` and `atLeastItIsNotReadyThen` failed before, and the tester's case now loses nothing.
+`RiskBehindTest.behindASlowLinkOneCallsTheRollAndIsNotReady` and `atLeastItIsNotReadyThen` failed before, and the tester's case now loses nothing.
 The cost is that one slow announcement, as in an election, slows the replica's looks for up to a second, and may start a roll call.
 
 **A roll call passed over the names after a busy account.** Cancelled orders count as the core's work for a message, so 60 accounts with 1,000 orders each were liquidated one to a message, and the fund lost $133,099.
 The replica now ends a message where the orders that it has seen would use up half of that work. For the work that it cannot foresee, it spreads a round over about 128 messages even on a small venue. No rule changed.
 `KeepingUpTest.andForAccountsWithAThousandOrders` and `evenIfTheyHaveNotSeenThoseOrders` failed before, and the tester's case now loses nothing.
 The cost is more records from a replica that is behind: about 256 a second for a few hundred accounts, and up to 16,000 where many have both positions and orders.
-Closing this wholly needs the core to remember every name that it passes over, which changes the rules and the state, and has not been tried.
+
+**It still did, on a larger venue.** With 600 such accounts among 2,600, and their orders not yet seen, names were passed over. Remembering them was not enough: at 256 messages a second and one account to a message, they took longer than their margins lasted.
+So the rule has changed in two ways. The core queues every account that a roll call finds in distress, and a cancelled order counts as a tenth of an execution, so that one record can cancel 10,000, as any liquidation can.
+We did not let accounts skip their cancels instead, since that closes positions which cancelling would have saved.
+`KeepingUpTest.norOnALargerVenue` and `ManyOrdersTest.thoseWhomARollCallHasNoTimeForAreLeftToTheNext` failed before. The cost is a new snapshot and data format, and a record that can cancel up to 20,000 orders.
+
+**A replica whose sequencers answered a second late proposed nothing.** It hung up on them, and no new link lived long enough. More patience alone would have made it slow to replace a dead link, and its window would still have closed.
+It now keeps a second, patient client beside the first, and uses that at a fixed pace while the first is stalled or full (`Routes`). `RiskBehindTest.orLaterThanTheStream` and `evenIfTheDelayComesAllAtOnce` failed before.
+The cost is one more link to each sequencer, and up to 8 MB of stale proposals after a partition.
+
+**Queries were answered from a state as old as the delay.** That had the cause of [F20](F20-a-new-listing-was-refused-as-unknown.md), and has its fix. A front end answers only while it knows that it is within 2 s of the venue.
+`LateStreamTest.noQueryIsAnsweredFromAStateThatIsSecondsOld` and `norWhileTheStreamStandsStill` failed before. The cost is that queries are refused in an outage, which a replica cannot tell from being cut off.
 
 ## Still open
 
-Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`), and if both do, queries are refused, or behind a slow link answered from an old state.
-On a venue of more than 128 accounts a roll call can still pass over the names after accounts whose many orders the replica has not yet seen, and the fund can pay (`KeepingUpTest.norOnALargerVenue`).
-A risk replica whose answers from the sequencers come a second late may hang up on them and propose nothing, which costs the fund money if it befalls all of them in a fall (`RiskBehindTest.orLaterThanTheStream`).
+Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused until one has caught up.

@@ -11,6 +11,9 @@ public final class Question {
     /** The body is a {@link LoginClaim}, and the answer a {@link LoginVerdict}. */
     public static final int LOGIN = 1;
 
+    /** The body is empty, and the answer a {@link Lag}. */
+    public static final int LAG = 2;
+
     /** The body is a part of a {@link DeliveryReport}, and the answer is empty. */
     public static final int DELIVERED = 8;
 

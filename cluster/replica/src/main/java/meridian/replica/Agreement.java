@@ -71,7 +71,7 @@ final class Agreement {
         }
         standing.onCertified(certifier.certified(), progress.current(nowNanos) && !follower.isLentOut());
         echo.update(nowNanos, follower.announcement());
-        standing.setSeesLate(echo.isLate(nowNanos));
+        standing.onEcho(echo.isLate(nowNanos), echo.bearing());
         standing.setRiskBehind(riskLag.isTooLong(nowNanos, certifier.certified()));
         if (news) {
             for (RoleLine line : lines) {

@@ -53,12 +53,9 @@ final class Announcer {
                 .oldestRules((short) 1)
                 .newestRules((short) Core.newestRules())
                 .heapMegabytes(HEAP_MEGABYTES);
-        int blockLength = NodeAliveEncoder.BLOCK_LENGTH;
-        if (node.config().has(NodeRole.RISK)) {
-            buffer.putLong(Echo.TIME_OFFSET, nowNanos);
-            blockLength += Long.BYTES;
-            header.blockLength(blockLength);
-        }
+        buffer.putLong(Echo.TIME_OFFSET, nowNanos);
+        int blockLength = NodeAliveEncoder.BLOCK_LENGTH + Long.BYTES;
+        header.blockLength(blockLength);
         send(blockLength);
     }
 

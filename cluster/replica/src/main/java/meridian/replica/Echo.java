@@ -3,10 +3,11 @@ package meridian.replica;
 import java.util.concurrent.TimeUnit;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.replica.host.Bearing;
 import org.agrona.DirectBuffer;
 
 /**
- * How late a risk replica sees the stream, judged by how long its own announcements take to come back in it. {@link Progress} cannot
+ * How late a replica sees the stream, judged by how long its own announcements take to come back in it. {@link Progress} cannot
  * tell that, since word of the head comes over the same link as the records. Each announcement ends with the sender's monotonic time, which
  * the core ignores, so no two clocks are compared.
  */
@@ -16,15 +17,17 @@ final class Echo {
     private static final int TIMED_BYTES = TIME_OFFSET + Long.BYTES;
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    record Announcement(int incarnation, long sentNanos) {
+    record Announcement(int incarnation, long sentNanos, long venueNanos) {
         /** Null if the service record is anything else. */
-        static Announcement in(DirectBuffer payload, int offset, int length) {
+        static Announcement in(long venueNanos, DirectBuffer payload, int offset, int length) {
             if (length != TIMED_BYTES || Envelope.templateId(payload, offset) != NodeAliveDecoder.TEMPLATE_ID) {
                 return null;
             }
             int incarnation = offset + Envelope.HEADER_BYTES + NodeAliveDecoder.incarnationEncodingOffset();
             return new Announcement(
-                    payload.getInt(incarnation, NodeAliveDecoder.BYTE_ORDER), payload.getLong(offset + TIME_OFFSET));
+                    payload.getInt(incarnation, NodeAliveDecoder.BYTE_ORDER),
+                    payload.getLong(offset + TIME_OFFSET),
+                    venueNanos);
         }
     }
 
@@ -32,6 +35,7 @@ final class Echo {
     private Announcement last;
     private long sentNanos;
     private long roundTripNanos;
+    private Bearing bearing = Bearing.NONE;
 
     Echo(int incarnation, long nowNanos) {
         this.incarnation = incarnation;
@@ -44,7 +48,12 @@ final class Echo {
             last = newest;
             sentNanos = newest.sentNanos();
             roundTripNanos = nowNanos - sentNanos;
+            bearing = new Bearing(newest.venueNanos() - sentNanos, roundTripNanos);
         }
+    }
+
+    Bearing bearing() {
+        return bearing;
     }
 
     boolean isLate(long nowNanos) {

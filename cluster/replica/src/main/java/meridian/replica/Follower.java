@@ -170,7 +170,7 @@ final class Follower implements RecordHandler {
             // Prices tick whether or not anybody is trading, and no trader waits for their outcomes.
             traded |= !isIndexPrice(payload, offset, length);
         } else if (kind == RecordKind.SERVICE && writerId == nodeId) {
-            Echo.Announcement own = Echo.Announcement.in(payload, offset, length);
+            Echo.Announcement own = Echo.Announcement.in(timeNanos, payload, offset, length);
             if (own != null) {
                 announcement = own;
             }

@@ -313,7 +313,7 @@ public final class Replica implements Duty {
         lookForTwin();
         decideWhetherLive(nowNanos, warm);
         status.onHeldBack(archiveHoldsCoreBack());
-        status.onEcho(has(NodeRole.RISK) ? agreement.echo().delayNanos(nowNanos) : 0);
+        status.onEcho(agreement.echo().delayNanos(nowNanos));
         status.update(nowNanos, follower, agreement.progress(), head);
         if (!saving.isReadingCore() && !skipAhead(nowNanos, head)) {
             review(nowNanos);

@@ -17,6 +17,11 @@ public interface ReplicaContext {
     /** Polled by the role's thread. */
     Ingress ingress();
 
+    /** Another, which bears with answers that take seconds. The two keep no order between them. */
+    default Ingress patientIngress() {
+        return ingress();
+    }
+
     /**
      * Reads the core. {@code look} runs later, on the core's thread and between two records: it must be short, touch nothing
      * that the role may change meanwhile, and return something immutable (or null). {@code answer} gets that on the role's
@@ -38,9 +43,14 @@ public interface ReplicaContext {
     /** Whether the replica has heard from the witnesses lately and is close behind the head of the sequence. */
     boolean current();
 
-    /** For a risk replica only, which may be {@link #current()} even so. See {@link Echo}. */
+    /** Whether its own announcements are slow to come back. It may be {@link #current()} even so. See {@link Echo}. */
     default boolean seesLate() {
         return false;
+    }
+
+    /** The role has had all that was sequenced up to this long ago. Unlike {@link #current()}, it counts the way from the sequencers. */
+    default long lagNanos() {
+        return 0;
     }
 
     /** See {@link RiskLag}. */

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * know. One that has stopped does not count, nor one that is so far behind that trading would have to wait long for it.
  */
 public final class RiskLag {
-    /** A lag of half of this begins to count. A query waits half a second for its replica. */
+    /** A lag of half of this begins to count. It takes about a second more to turn it round. */
     private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** From half of this on, a lag begins to be given up. */

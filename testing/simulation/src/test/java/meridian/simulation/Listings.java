@@ -41,7 +41,7 @@ record Listings(Scheduler scheduler, Consumer<DirectBuffer> operator) {
         IntStream.rangeClosed(1, traderCount).forEach(number -> admit(OPERATOR + number));
     }
 
-    private void list(int instrumentId) {
+    void list(int instrumentId) {
         operator.accept(Messages.of(
                 new ListInstrumentEncoder(),
                 listing -> listing.instrumentId((short) instrumentId)

@@ -23,6 +23,7 @@ import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
+import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.ShedEncoder;
@@ -56,6 +57,7 @@ final class Oracle implements RecordHandler {
     private final NavigableMap<Long, List<BalanceView>> balances = new TreeMap<>(Map.of(0L, List.of()));
 
     private long newestHeard;
+    private long proposals;
     private long readersDisconnected;
     private boolean judging = true;
     private LongSupplier lostThrough = () -> 0;
@@ -137,7 +139,16 @@ final class Oracle implements RecordHandler {
         }
         if (kind == RecordKind.REQUEST && writerId == Listings.OPERATOR) {
             noteLossOfAccess(sequence, payload, offset);
+        } else if (kind == RecordKind.SERVICE
+                && length >= Envelope.HEADER_BYTES
+                && Envelope.templateId(payload, offset) == LiquidateDecoder.TEMPLATE_ID) {
+            proposals++;
         }
+    }
+
+    /** Of liquidations, by all risk replicas. */
+    long proposals() {
+        return proposals;
     }
 
     private void noteLossOfAccess(long sequence, DirectBuffer request, int offset) {

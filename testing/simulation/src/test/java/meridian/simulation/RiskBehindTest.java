@@ -18,7 +18,6 @@ import meridian.simulator.Fabric;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Word of the risk replicas' lag goes through the relays and the gateway replicas to the front ends for orders. */
 class RiskBehindTest {
@@ -68,9 +67,34 @@ class RiskBehindTest {
     }
 
     @Test
-    @ExpectedToFail(value = "C2: it hangs up on a sequencer that is 1 s late", withExceptions = AssertionError.class)
     void orLaterThanTheStream() {
         behindSlowLinks(1, node -> node.is(NodeRole.RISK), true);
+    }
+
+    /** No link that is made afresh lives long enough, and the window is used up many times over before an answer comes. */
+    @Test
+    void evenIfTheDelayComesAllAtOnce() {
+        try (Venue venue = new Venue(1, Layout.COMPACT, Fabric.Tap.NONE, RiskBehindTest::keepingHistory)) {
+            Simulation simulation = new Simulation(venue);
+            venue.machines.forEach(Machine::start);
+            simulation.awaitOpening();
+            simulation.awaitEveryNode();
+            venue.clients.stopTrading();
+            simulation.await(venue.clients::whatTheyAwait);
+            Machine risk = venue.machines(node -> node.is(NodeRole.RISK)).get(0);
+
+            venue.machines(node -> node.is(NodeRole.SEQUENCER))
+                    .forEach(sender -> risk.host().delayArrivals(sender.host(), SECONDS.toNanos(8)));
+            venue.scheduler.runFor(SECONDS.toNanos(4));
+
+            for (int round = 0; round < 10; round++) {
+                long before = venue.oracle.proposals();
+                venue.scheduler.runFor(SECONDS.toNanos(2));
+                assertThat(venue.oracle.proposals())
+                        .as("sequenced in round %d", round)
+                        .isGreaterThan(before);
+            }
+        }
     }
 
     @ParameterizedTest

@@ -132,7 +132,7 @@ public final class QueryClient extends SoupReplicaConnection {
         } else if (templateId == QueryRefusedDecoder.TEMPLATE_ID) {
             RefusalReason reason = replies.only(new QueryRefusedDecoder()).reason();
             if (reason == RefusalReason.Behind) {
-                moveOn("it has not reached sequence number " + minSequence);
+                moveOn("it is behind the venue, or has not reached sequence number " + minSequence);
             } else {
                 refusal = reason;
                 query = null;

@@ -15,6 +15,7 @@ import meridian.replica.output.OutputRing;
 import meridian.replica.output.RecentOutput;
 import meridian.stream.ingress.Ingress;
 import meridian.stream.ingress.SequencerClient;
+import org.agrona.CloseHelper;
 
 /**
  * One role's thread. It opens the role while the replica is live, and closes it when the replica is not, or when the role has
@@ -34,6 +35,7 @@ public final class RoleHost implements Duty {
     private final Runnable wakeCore;
     private final Mailbox mailbox;
     private Ingress ingress; // Most roles never need one.
+    private Ingress patientIngress;
 
     private RoleLine line; // None while the replica has no core.
     private RecentOutput recent;
@@ -111,6 +113,7 @@ public final class RoleHost implements Duty {
             line.standing().fail(e);
             dropLine();
         }
+        work += patientIngress == null ? 0 : patientIngress.poll(nowNanos);
         return ingress == null ? work : work + ingress.poll(nowNanos);
     }
 
@@ -170,9 +173,7 @@ public final class RoleHost implements Duty {
     @Override
     public void close() {
         closeRole();
-        if (ingress != null) {
-            ingress.close();
-        }
+        CloseHelper.closeAll(ingress, patientIngress);
     }
 
     Node node() {
@@ -188,6 +189,13 @@ public final class RoleHost implements Duty {
             ingress = new SequencerClient(node, network);
         }
         return ingress;
+    }
+
+    Ingress patientIngress() {
+        if (patientIngress == null) {
+            patientIngress = SequencerClient.patient(node, network);
+        }
+        return patientIngress;
     }
 
     void wakeCore() {

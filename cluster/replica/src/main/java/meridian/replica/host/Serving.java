@@ -177,6 +177,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
+    public Ingress patientIngress() {
+        return host.patientIngress();
+    }
+
+    @Override
     public long venueNanos() {
         return venueNanos;
     }
@@ -194,6 +199,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     @Override
     public boolean seesLate() {
         return standing.seesLate();
+    }
+
+    @Override
+    public long lagNanos() {
+        return standing.bearing().lagNanos(node().clock().nanoTime(), venueNanos);
     }
 
     @Override

@@ -12,6 +12,7 @@ public final class Standing {
     private volatile boolean live;
     private volatile boolean current;
     private volatile boolean seesLate;
+    private volatile Bearing bearing = Bearing.NONE;
     private volatile boolean riskBehind;
     private volatile RuntimeException failure;
 
@@ -39,8 +40,9 @@ public final class Standing {
     }
 
     /** For the replica's thread. */
-    public void setSeesLate(boolean isLate) {
+    public void onEcho(boolean isLate, Bearing newest) {
         seesLate = isLate;
+        bearing = newest;
     }
 
     /** For the replica's thread. */
@@ -79,6 +81,10 @@ public final class Standing {
 
     boolean seesLate() {
         return seesLate;
+    }
+
+    Bearing bearing() {
+        return bearing;
     }
 
     boolean riskIsBehind() {

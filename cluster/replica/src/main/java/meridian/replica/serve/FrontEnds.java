@@ -2,11 +2,13 @@ package meridian.replica.serve;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
 import meridian.delivery.DeliveryReport;
+import meridian.delivery.Lag;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.LoginVerdict.Access;
@@ -28,6 +30,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class FrontEnds {
     /** No session's ID has more digits. The index of recent output would take a wild key for damage. */
     private static final int HIGHEST_KEY = 999_999;
+
+    /** A client takes the refusal of a login as final, so it must not come from a state that is older. */
+    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Run(int key, int engine, long from, long through) {}
 
@@ -113,13 +118,13 @@ public final class FrontEnds {
     private LoginVerdict judge(int frontEndId, boolean authentic, Found found) {
         SessionView session = found.session();
         if (session == null) {
-            return LoginVerdict.refusal(Access.WRONG_PASSWORD, replica.current());
+            return LoginVerdict.refusal(Access.WRONG_PASSWORD, isRecent());
         }
         Access access = !authentic ? Access.WRONG_PASSWORD : session.disabled() ? Access.DISABLED : Access.ADMITTED;
         long mark = access == Access.ADMITTED ? PasswordMark.of(session.credential()) : 0;
         return new LoginVerdict(
                 access,
-                replica.current(),
+                isRecent(),
                 session.kind(),
                 authentic ? session.accountId() : 0,
                 session.epoch(),
@@ -128,6 +133,10 @@ public final class FrontEnds {
                 access == Access.ADMITTED ? ticket(frontEndId, session, mark) : LoginTickets.NONE,
                 mark,
                 session.ordersPerSecond());
+    }
+
+    private boolean isRecent() {
+        return replica.current() && replica.lagNanos() < RECENT_NANOS;
     }
 
     private long ticket(int frontEndId, SessionView session, long passwordMark) {
@@ -140,6 +149,7 @@ public final class FrontEnds {
     private void onQuestion(Question question) {
         switch (question.topic()) {
             case Question.REPLAY -> replay(question);
+            case Question.LAG -> new Lag(replica.current(), replica.lagNanos()).answer(question);
             case Question.DELIVERED -> noteDelivered(question);
             case Question.LOGIN ->
                 check(question, LoginClaim.decode(question.body()), verdict -> {

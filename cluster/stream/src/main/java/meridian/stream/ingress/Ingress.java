@@ -43,6 +43,11 @@ public interface Ingress extends AutoCloseable {
     /** Whether a leader with a quorum has been heard from lately. */
     boolean available();
 
+    /** Whether it has given up a leader that committed nothing in time, and has had nothing committed since. */
+    default boolean isStalled() {
+        return false;
+    }
+
     @Override
     void close();
 }

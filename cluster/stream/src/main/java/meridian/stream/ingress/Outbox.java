@@ -17,6 +17,8 @@ final class Outbox {
     private static final int WINDOW_BATCHES = 256;
 
     private final long submitter;
+    private final int firstWindowBytes;
+    private final int widestWindowBytes;
     private final ArrayDeque<Batch> sent = new ArrayDeque<>();
     private final ArrayDeque<Batch> unsent = new ArrayDeque<>();
     private final ArrayDeque<Batch> spare = new ArrayDeque<>();
@@ -27,10 +29,21 @@ final class Outbox {
     private long newestNumber;
     private long closedBytes;
     private int sentBytes;
-    private int windowBytes = FIRST_WINDOW_BYTES;
+    private int windowBytes;
 
     Outbox(long submitter) {
+        this(submitter, FIRST_WINDOW_BYTES, WINDOW_BYTES);
+    }
+
+    private Outbox(long submitter, int firstWindowBytes, int widestWindowBytes) {
         this.submitter = submitter;
+        this.firstWindowBytes = windowBytes = firstWindowBytes;
+        this.widestWindowBytes = widestWindowBytes;
+    }
+
+    /** For a link whose round trips take seconds. Only the number of batches is limited. */
+    static Outbox wide(long submitter) {
+        return new Outbox(submitter, WINDOW_BATCHES * Batch.MAX_BYTES, WINDOW_BATCHES * Batch.MAX_BYTES);
     }
 
     Batch batchWithRoomFor(int payloadBytes) {
@@ -68,7 +81,7 @@ final class Outbox {
             Batch batch = sent.remove();
             sentBytes -= batch.length();
             closedBytes -= batch.length();
-            windowBytes = Math.min(WINDOW_BYTES, windowBytes + batch.length());
+            windowBytes = Math.min(widestWindowBytes, windowBytes + batch.length());
             if (spare.size() < WINDOW_BATCHES) {
                 spare.push(batch);
             }
@@ -82,7 +95,7 @@ final class Outbox {
             unsent.addFirst(sent.removeLast());
         }
         sentBytes = 0;
-        windowBytes = FIRST_WINDOW_BYTES;
+        windowBytes = firstWindowBytes;
     }
 
     boolean awaitsCommit() {

@@ -23,6 +23,9 @@ public final class SequencerClient implements Ingress {
     /** A link that says nothing, or a leader that commits nothing, for this long is dialled afresh. */
     private static final long PATIENCE_NANOS = 1_000_000_000;
 
+    /** The same for a {@link #patient} client. Its window lasts about as long. */
+    private static final long LONG_PATIENCE_NANOS = 20_000_000_000L;
+
     /** Three statuses missed, and still well before a gateway gives up its clients. */
     private static final long STRANDED_NANOS = 350_000_000;
 
@@ -38,6 +41,8 @@ public final class SequencerClient implements Ingress {
     private final Clock clock;
     private final int nodeId;
     private final boolean frontEnd;
+    private final boolean patient;
+    private final long patienceNanos;
     private final int roles;
     private final Outbox outbox;
     private final Connection[] connections;
@@ -49,9 +54,19 @@ public final class SequencerClient implements Ingress {
     private long leaderHeardNanos;
     private long progressNanos;
     private long complainedNanos;
+    private long sentNanos;
+    private boolean stalled;
 
     public SequencerClient(Node node, Network network) {
-        this(node, network, newSubmitter(node));
+        this(node, network, newSubmitter(node), false);
+    }
+
+    /**
+     * For a writer that must get through even if the answers take seconds. It is slow to replace a dead link, so it is for use
+     * beside an ordinary client. It has no say in who leads, since it would bear with a leader that the other cannot use.
+     */
+    public static SequencerClient patient(Node node, Network network) {
+        return new SequencerClient(node, network, newSubmitter(node), true);
     }
 
     /** With keys it is a secret, since whoever has it and the node's key can write for the sessions that it has logged in. */
@@ -63,18 +78,21 @@ public final class SequencerClient implements Ingress {
 
     /** For one message, which is sequenced once however many processes of this node submit it under the same name. */
     static SequencerClient forMessage(Node node, Network network, long name) {
-        return new SequencerClient(node, network, FOR_ONE_MESSAGE | name & (FOR_ONE_MESSAGE - 1));
+        return new SequencerClient(node, network, FOR_ONE_MESSAGE | name & (FOR_ONE_MESSAGE - 1), false);
     }
 
-    private SequencerClient(Node node, Network network, long submitterInNode) {
+    private SequencerClient(Node node, Network network, long submitterInNode, boolean patient) {
+        this.patient = patient;
+        patienceNanos = patient ? LONG_PATIENCE_NANOS : PATIENCE_NANOS;
         this.network = network;
         clock = node.clock();
         nodeId = node.config().id();
         frontEnd = node.config().isFrontEnd();
-        roles = IngressFrames.rolesOf(node.config());
-        outbox = new Outbox((long) nodeId << Batch.SUBMITTER_NODE_SHIFT | submitterInNode);
+        roles = patient ? 0 : IngressFrames.rolesOf(node.config());
+        long submitter = (long) nodeId << Batch.SUBMITTER_NODE_SHIFT | submitterInNode;
+        outbox = patient ? Outbox.wide(submitter) : new Outbox(submitter);
         long nowNanos = clock.nanoTime();
-        leaderHeardNanos = complainedNanos = nowNanos - PATIENCE_NANOS;
+        leaderHeardNanos = complainedNanos = sentNanos = nowNanos - PATIENCE_NANOS;
         connections = node.cluster().nodes(NodeRole.SEQUENCER).stream()
                 .map(sequencer -> new Connection(sequencer.serviceAddress(), nowNanos))
                 .toArray(Connection[]::new);
@@ -128,7 +146,7 @@ public final class SequencerClient implements Ingress {
         for (Connection connection : connections) {
             connection.maintain(nowNanos);
         }
-        if (nowNanos - leaderHeardNanos > STRANDED_NANOS) {
+        if (!patient && nowNanos - leaderHeardNanos > STRANDED_NANOS) {
             complain(nowNanos);
         }
         if (leader == null) {
@@ -136,12 +154,16 @@ public final class SequencerClient implements Ingress {
         }
         if (!outbox.awaitsCommit()) {
             progressNanos = nowNanos;
-        } else if (nowNanos - progressNanos > PATIENCE_NANOS) {
+        } else if (nowNanos - progressNanos > patienceNanos) {
+            stalled = true;
             leader.hangUp(nowNanos);
             return 1;
+        } else if (patient && nowNanos - sentNanos < IngressFrames.STATUS_PERIOD_NANOS) {
+            return 0; // Small batches would soon use up the window.
         }
         int batches = outbox.send(leader.link);
         if (batches > 0) {
+            sentNanos = nowNanos;
             leader.link.flush();
         }
         return batches;
@@ -170,7 +192,12 @@ public final class SequencerClient implements Ingress {
 
     @Override
     public boolean available() {
-        return clock.nanoTime() - leaderHeardNanos < PATIENCE_NANOS;
+        return clock.nanoTime() - leaderHeardNanos < PATIENCE_NANOS || (patient && leader != null);
+    }
+
+    @Override
+    public boolean isStalled() {
+        return stalled;
     }
 
     @Override
@@ -183,6 +210,7 @@ public final class SequencerClient implements Ingress {
     private void onStatus(Connection from, long reign, long term, long committedBatch) {
         if (from == leader && outbox.onCommitted(committedBatch)) {
             progressNanos = from.heardNanos;
+            stalled = false;
         }
         from.follows = reign == IngressFrames.NO_REIGN;
         if (from.follows) {
@@ -231,7 +259,7 @@ public final class SequencerClient implements Ingress {
             if (link == null && nowNanos - dialNanos >= 0) {
                 link = network.connect(address, Wire.PEER, this);
                 heardNanos = nowNanos;
-            } else if (link != null && link.isOverdue(nowNanos - heardNanos, PATIENCE_NANOS)) {
+            } else if (link != null && link.isOverdue(nowNanos - heardNanos, patienceNanos)) {
                 hangUp(nowNanos);
             }
         }

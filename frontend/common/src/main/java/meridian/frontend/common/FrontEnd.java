@@ -17,6 +17,9 @@ import org.agrona.DirectBuffer;
 
 /** One thread of a front end whose clients only read: its links to two replicas, and the connections that it has accepted. */
 public abstract class FrontEnd implements Duty {
+    /** How far behind the venue a reader may be. */
+    public static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(2_000);
+
     private static final long BUSY_WAIT_NANOS = MICROSECONDS.toNanos(500);
     private static final long IDLE_WAIT_NANOS = MILLISECONDS.toNanos(10);
 
@@ -140,9 +143,9 @@ public abstract class FrontEnd implements Duty {
         return serving;
     }
 
-    /** Whether the output has come of all that was sequenced by that moment, as far as a front end can tell. */
+    /** Whether the output has come of all that was sequenced by that moment. It knows that a quarter of a second later. */
     public final boolean isUpToDateAsOf(long thenNanos) {
-        return supply == Supply.PROMPT && watch.hasOutputAsOf(thenNanos);
+        return watch.hasOutputAsOf(thenNanos);
     }
 
     final Supply supply() {

@@ -5,16 +5,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.Consumer;
 import meridian.delivery.Asker;
-import meridian.delivery.LoginClaim;
-import meridian.delivery.LoginVerdict;
+import meridian.delivery.Lag;
 import meridian.delivery.Question;
 import meridian.delivery.ReplicaPair;
 import meridian.platform.NodeConfig;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Tells whether a thread's replicas keep it up to date, and if not, whether any other front end could be better off. */
-final class SupplyWatch implements Asker {
+final class SupplyWatch {
     /** Longer than an election, after which every front end is current again and moving would have gained nothing. */
     private static final long MAX_STALLED_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -31,14 +31,7 @@ final class SupplyWatch implements Asker {
     /** Links that fail stop counting before the output has stalled for long enough to matter. */
     private static final long PROMPT_FOR_NANOS = SECONDS.toNanos(1);
 
-    /** Even the refusal of a login says whether the replica is close behind the sequence. */
-    private static final DirectBuffer PROBE = new LoginClaim(0, "").encode();
-
-    /** Venue time may leave out an outage, so how it stands to this thread's clock is remembered for only one or two of these. */
-    private static final long OFFSET_PERIOD_NANOS = MAX_BEHIND_NANOS + SECONDS.toNanos(1);
-
-    /** The promptest output may itself be late: a replica is current within half a second of its relay, and then there is the link. */
-    private static final long UNSEEN_LAG_NANOS = MILLISECONDS.toNanos(500) + MAX_ROUND_TRIP_NANOS;
+    private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
     private final ReplicaPair replicas;
     private final int majority;
@@ -52,29 +45,24 @@ final class SupplyWatch implements Asker {
     private long currentAtNanos;
     private long cycleAtNanos;
     private long heldUpAtNanos;
-    private long periodAtNanos;
-
-    // Venue time less this thread's, when the output was at its promptest.
-    private long offsetNanos = Long.MIN_VALUE;
-    private long earlierOffsetNanos = Long.MIN_VALUE;
+    private long upToDateAsOfNanos;
 
     SupplyWatch(ReplicaPair replicas, int replicasInAll, long nowNanos) {
         majority = replicasInAll / 2 + 1;
         this.replicas = replicas;
         probedAtNanos = nowNanos - PROBE_INTERVAL_NANOS;
-        currentAtNanos = heldUpAtNanos = nowNanos - MAX_BEHIND_NANOS;
-        cycleAtNanos = periodAtNanos = nowNanos;
+        currentAtNanos = heldUpAtNanos = upToDateAsOfNanos = nowNanos - MAX_BEHIND_NANOS;
+        cycleAtNanos = nowNanos;
     }
 
     Supply judge(long nowNanos) {
         if (!probing && replicas.hasStarted() && nowNanos - probedAtNanos >= PROBE_INTERVAL_NANOS) {
             probing = true;
             probedAtNanos = nowNanos;
-            replicas.ask(Question.LOGIN, PROBE, this);
+            replicas.askEach(Question.LAG, NO_BODY, new Probe());
         }
         heldUpAtNanos = nowNanos - cycleAtNanos > MAX_ROUND_TRIP_NANOS / 3 ? nowNanos : heldUpAtNanos;
         cycleAtNanos = nowNanos;
-        noteOffset(nowNanos);
         replicas.forEachPrompt(nowNanos, PROMPT_ROUND_TRIP_NANOS, notePrompt);
         if (hasSlowLinks(nowNanos)) {
             return Supply.SLOW_LINKS;
@@ -96,16 +84,7 @@ final class SupplyWatch implements Asker {
 
     /** Whether the output has come of all that was sequenced by that moment of this thread's clock. */
     boolean hasOutputAsOf(long thenNanos) {
-        return replicas.venueNanos() - thenNanos - UNSEEN_LAG_NANOS >= Math.max(offsetNanos, earlierOffsetNanos);
-    }
-
-    private void noteOffset(long nowNanos) {
-        if (nowNanos - periodAtNanos >= OFFSET_PERIOD_NANOS) {
-            periodAtNanos = nowNanos;
-            earlierOffsetNanos = offsetNanos;
-            offsetNanos = Long.MIN_VALUE;
-        }
-        offsetNanos = Math.max(offsetNanos, replicas.venueNanos() - nowNanos);
+        return upToDateAsOfNanos - thenNanos >= 0;
     }
 
     private boolean hearsMost(long nowNanos) {
@@ -123,11 +102,26 @@ final class SupplyWatch implements Asker {
                 && Math.min(roundTripNanos, nowNanos - heldUpAtNanos) > MAX_ROUND_TRIP_NANOS;
     }
 
-    @Override
-    public void onAnswer(DirectBuffer answer, int offset, int length) {
-        probing = false;
-        if (LoginVerdict.decode(answer, offset).current()) {
-            currentAtNanos = probedAtNanos;
+    /** Both replicas hear it, since one may have the output and yet be unable to tell how old that is. */
+    private final class Probe implements Asker {
+        private final long askedAtNanos = probedAtNanos;
+
+        @Override
+        public boolean isWanted() {
+            return askedAtNanos == probedAtNanos;
+        }
+
+        @Override
+        public void onAnswer(DirectBuffer answer, int offset, int length) {
+            if (!isWanted()) {
+                return;
+            }
+            probing = false;
+            Lag lag = Lag.decode(answer, offset);
+            upToDateAsOfNanos += Math.max(0, askedAtNanos - lag.nanos() - upToDateAsOfNanos);
+            if (lag.current() && lag.nanos() < FrontEnd.MAX_LAG_NANOS) {
+                currentAtNanos = askedAtNanos;
+            }
         }
     }
 }

@@ -21,11 +21,13 @@ import org.agrona.DirectBuffer;
 
 /** One client that makes queries. It has one at a time with the replicas, so clients take turns there. */
 final class QueryConnection extends SoupConnection implements Asker {
-    private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(500);
+    /** While no replica is heard from in this time, another front end may do better. Otherwise they would all wait for the same ones. */
+    private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
     /** Every query checks the login too. This is so that connections made with an old password cannot keep an account's places. */
     private static final long ACCESS_CHECK_INTERVAL_NANOS = SECONDS.toNanos(2);
 
+    private final FrontEnd frontEnd;
     private final ReplicaPair replicas;
     private boolean waiting;
     private long waitingSinceNanos;
@@ -34,6 +36,7 @@ final class QueryConnection extends SoupConnection implements Asker {
 
     QueryConnection(FrontEnd frontEnd, Link link) {
         super(frontEnd, link);
+        this.frontEnd = frontEnd;
         replicas = frontEnd.replicas();
         checkedAtNanos = frontEnd.clock().nanoTime();
     }
@@ -54,8 +57,10 @@ final class QueryConnection extends SoupConnection implements Asker {
         // Every query begins with the fields of this one.
         ReferenceQueryDecoder query = decode(new ReferenceQueryDecoder(), request);
         waitingSinceNanos = waiting ? waitingSinceNanos : nowNanos;
-        boolean behind = replicas.position() < query.minSequence();
-        waiting = behind && nowNanos - waitingSinceNanos < MAX_WAIT_NANOS;
+        boolean behind = replicas.position() < query.minSequence()
+                || !frontEnd.isUpToDateAsOf(nowNanos - FrontEnd.MAX_LAG_NANOS);
+        boolean inTouch = replicas.roundTripNanos(nowNanos) < SHORT_WAIT_NANOS;
+        waiting = behind && nowNanos - waitingSinceNanos < (inTouch ? FrontEnd.MAX_LAG_NANOS : SHORT_WAIT_NANOS);
         if (!behind) {
             asking = true;
             checkedAtNanos = nowNanos;

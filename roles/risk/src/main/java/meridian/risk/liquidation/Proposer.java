@@ -6,7 +6,6 @@ import java.util.function.Function;
 import meridian.core.Core;
 import meridian.platform.Clock;
 import meridian.replica.ReplicaContext;
-import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 
 /** Where a {@link Liquidator} stands in the sequence, and how its proposals get into it. */
@@ -27,9 +26,8 @@ public interface Proposer {
     void propose(DirectBuffer message);
 
     static Proposer of(ReplicaContext replica) {
-        long maxPendingBytes = 64 * 1024;
-        Ingress ingress = replica.ingress();
         Clock clock = replica.node().clock();
+        Routes routes = new Routes(replica.ingress(), replica.patientIngress(), clock);
         AtomicLong lookedNanos = new AtomicLong();
         return new Proposer() {
             @Override
@@ -56,12 +54,12 @@ public interface Proposer {
 
             @Override
             public boolean hasRoom() {
-                return ingress.available() && ingress.pendingBytes() < maxPendingBytes;
+                return routes.hasRoom();
             }
 
             @Override
             public void propose(DirectBuffer message) {
-                ingress.service(message, 0, message.capacity());
+                routes.send(message);
             }
         };
     }

@@ -46,7 +46,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarketDataTest {
     private final ScriptedVenue venue = new ScriptedVenue(2);
@@ -499,9 +498,6 @@ class MarketDataTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "F20: replicas that do not know of their lag say that they are current",
-            withExceptions = AssertionError.class)
     void evenIfTheirRelaysHearOfEverythingSecondsLate() {
         subscribeToANewListingAfterALagOf(2_000, 25_000, BookView.Orders);
     }

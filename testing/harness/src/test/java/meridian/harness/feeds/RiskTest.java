@@ -59,6 +59,24 @@ class RiskTest {
                 .containsExactly(100_000L, 99_000L, 49_500L, 1_000L);
     }
 
+    /** In an overload they stay up to a second behind. Whoever asked again for the newest outcome was refused for as long as that lasted. */
+    @Test
+    void aQueryWaitsForReplicasThatNoOtherFrontEndCouldBetter() {
+        QueryClient alice = as(ALICE);
+        alice.account(0);
+        int dials = venue.clientDials;
+        long caughtUpNanos = venue.nanoTime() + 1_200_000_000;
+        venue.clients.add(nowNanos -> {
+            venue.replicas.forEach(replica -> replica.certifying = nowNanos >= caughtUpNanos);
+            return 0;
+        });
+        venue.run(10);
+        venue.indexPrice(1, 9_900);
+
+        assertThat(alice.atLeast(venue.core.sequence()).account(0).equity()).isEqualTo(100_000);
+        assertThat(venue.clientDials).as("it was never refused").isEqualTo(dials);
+    }
+
     @Test
     void aQueryThatSomebodyElsesExceptionCutShortDoesNotAnswerTheNext() {
         QueryClient operator = as(OPERATOR);

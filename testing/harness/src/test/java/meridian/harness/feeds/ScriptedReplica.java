@@ -32,7 +32,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     boolean certifying = true;
     boolean current = true;
     boolean frozen;
-    /** It shows only in venue time. A test applies a record that much later than it is meant to have been sequenced. */
+    /** It shows in venue time and in the lag that it reports. A test applies a record that much later than it is meant to have been sequenced. */
     long lagNanos;
 
     long oldestRetained = 1;
@@ -168,6 +168,11 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public long venueNanos() {
         return venue.core.timeNanos() - lagNanos;
+    }
+
+    @Override
+    public long lagNanos() {
+        return lagNanos;
     }
 
     @Override

@@ -40,6 +40,7 @@ final class Stubs {
                 yield null;
             }
             case "available" -> true;
+            case "isStalled" -> false;
             case "pendingBytes" -> pendingBytes.getAsLong();
             case "poll" -> 0;
             case "close" -> null;
