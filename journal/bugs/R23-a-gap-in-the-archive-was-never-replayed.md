@@ -29,3 +29,8 @@ This also mends the archive of a cluster with one snapshotter. An archive now re
 The snapshotter replays from the gap to the head, and in the compact layout only one risk replica serves meanwhile. The stream grows until then, and what really is gone is refused only afterwards.
 A gap that no replay gets past, as when the binary lacks its rules, holds history back until the other snapshotter has filled it. Output that is made again counts as undelivered, so on a disk that is short of room it pushes out older output by
 [K5](K5-undelivered-output-was-dropped-by-size.md)'s rule.
+
+## Review
+
+When the simulation's timing changed, `ArchiveGapTest.soIsWhatBothLackAndOnlyOneGoesBackForIt` found that both snapshotters could go back for one gap, a second apart. Their turns were 3 s apart, but one may begin to count 2 s later,
+and the other looks for its result only every 2 s. They are now 6 s apart, so the second waits 3 s longer for a replay of its own.

@@ -20,6 +20,8 @@ public final class ArchiveReplay {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Longer than the pause between sweeps, since a peer may have come by the output since the last. */
     private static final int ROUNDS_OF_PATIENCE = 3;
+    /** Two may begin to count a sweep apart, and the second needs another sweep to find what the first has made in a moment. */
+    private static final int ROUNDS_BETWEEN_TURNS = 6;
     /** A replay fails again for as long as its snapshot is damaged, or this binary lacks its rules. */
     private static final int MOST_DOUBLINGS = 10;
 
@@ -52,10 +54,8 @@ public final class ArchiveReplay {
         others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(other -> other.id() != node.config().id())
                 .toList();
-        turn = 1
-                + (int) others.stream()
-                        .filter(other -> other.id() < node.config().id())
-                        .count();
+        turn = (int)
+                others.stream().filter(other -> other.id() < node.config().id()).count();
         nextRoundNanos = node.clock().nanoTime();
         node.admin()
                 .gauge(
@@ -104,7 +104,7 @@ public final class ArchiveReplay {
             roundsWaited = 0;
         } else if (current
                 && others == Availability.SERVING
-                && ++roundsWaited > ROUNDS_OF_PATIENCE * turn << attempts) {
+                && ++roundsWaited > (ROUNDS_OF_PATIENCE + ROUNDS_BETWEEN_TURNS * turn) << attempts) {
             dueAfter = gaps.get(0).afterSequence();
         }
     }
