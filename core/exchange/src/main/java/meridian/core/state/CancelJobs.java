@@ -37,9 +37,21 @@ public final class CancelJobs extends PooledTable {
         return getInt(job, NEXT) == NONE ? NONE : check(getInt(job, NEXT));
     }
 
-    public void removeOldest() {
-        int job = oldest();
-        oldest = next(job);
+    /** As {@link #next}, but the oldest comes after {@code NONE}. */
+    public int after(int job) {
+        return job == NONE ? oldest() : next(job);
+    }
+
+    public void removeAfter(int previous) {
+        int job = after(previous);
+        if (previous == NONE) {
+            oldest = next(job);
+        } else {
+            set(previous, NEXT, next(job));
+        }
+        if (job == newest) {
+            newest = previous;
+        }
         describe(job, 0, 0, 0, 0);
         recycle(job);
     }

@@ -2,6 +2,7 @@ package meridian.core.trading;
 
 import static meridian.core.store.Table.NONE;
 
+import java.util.Arrays;
 import meridian.core.state.Account;
 import meridian.core.state.CancelJobs;
 import meridian.core.state.Instrument;
@@ -19,12 +20,16 @@ public final class MassCancels {
 
     private static final int ALL_SESSIONS = 0;
     private static final int ALL_INSTRUMENTS = 0;
+    private static final int TURN_OVER = -1;
 
     private final State state;
     private final Cancels cancels;
     private final Responses responses;
     private final Account account;
     private final Session session;
+
+    /** By account, how much of its share of the present tick is used. Nothing in it outlasts the tick. */
+    private int[] usedOfShare = {};
 
     /** How many more this record may cancel. */
     private int budget;
@@ -76,15 +81,51 @@ public final class MassCancels {
         return work(accountId, ALL_SESSIONS, ALL_INSTRUMENTS, state.venue.sequence(), CancelReason.Liquidation);
     }
 
+    /** Accounts share the tick equally, or a rival could keep anybody's quotes on the book with a large job of its own. */
     void onTick() {
         CancelJobs jobs = state.cancelJobs;
-        budget = ORDERS_PER_RECORD;
-        for (int job = jobs.oldest(); job != NONE; job = jobs.oldest()) {
-            if (!work(jobs.account(job), jobs.session(job), jobs.instrument(job), jobs.key(job), jobs.reason(job))) {
-                return;
+        int share = Math.max(1, ORDERS_PER_RECORD / Math.max(1, beginTurns()));
+        int kept = NONE;
+        for (int job = jobs.oldest(); job != NONE; job = jobs.after(kept)) {
+            if (workWithin(share, job)) {
+                jobs.removeAfter(kept);
+            } else {
+                kept = job;
             }
-            jobs.removeOldest();
         }
+    }
+
+    /** Returns how many accounts have jobs. */
+    private int beginTurns() {
+        CancelJobs jobs = state.cancelJobs;
+        for (int job = jobs.oldest(); job != NONE; job = jobs.next(job)) {
+            if (jobs.account(job) >= usedOfShare.length) {
+                usedOfShare = Arrays.copyOf(usedOfShare, 2 * jobs.account(job) + 1);
+            }
+            usedOfShare[jobs.account(job)] = TURN_OVER;
+        }
+        int accounts = 0;
+        for (int job = jobs.oldest(); job != NONE; job = jobs.next(job)) {
+            if (usedOfShare[jobs.account(job)] == TURN_OVER) {
+                usedOfShare[jobs.account(job)] = 0;
+                accounts++;
+            }
+        }
+        return accounts;
+    }
+
+    /** Returns whether the job is finished. */
+    private boolean workWithin(int share, int job) {
+        CancelJobs jobs = state.cancelJobs;
+        int used = usedOfShare[jobs.account(job)];
+        if (used == TURN_OVER) {
+            return false;
+        }
+        budget = share - used;
+        boolean finished =
+                work(jobs.account(job), jobs.session(job), jobs.instrument(job), jobs.key(job), jobs.reason(job));
+        usedOfShare[jobs.account(job)] = finished ? share - budget : TURN_OVER;
+        return finished;
     }
 
     /** Or a burst of requests would do at once what the ticks spread out. A trader can still widen a job to all books. */

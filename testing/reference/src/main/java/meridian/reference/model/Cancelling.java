@@ -2,8 +2,13 @@ package meridian.reference.model;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Side;
 
@@ -22,7 +27,11 @@ final class Cancelling {
     private int cancelledInRecord;
     private int mostInRecord;
 
-    private record Job(List<Session> sessions, int instrumentId, CancelReason reason, long begunBy) {}
+    private record Job(List<Session> sessions, int instrumentId, CancelReason reason, long begunBy) {
+        Account account() {
+            return sessions.get(0).account;
+        }
+    }
 
     Cancelling(Venue venue, Outputs outputs, OpenOrders openOrders) {
         this.venue = venue;
@@ -88,8 +97,22 @@ final class Cancelling {
     }
 
     void onTick() {
-        while (!queue.isEmpty() && workOn(queue.peek())) {
-            queue.remove();
+        long accounts = queue.stream().map(Job::account).distinct().count();
+        Map<Account, Integer> used = new HashMap<>();
+        Set<Account> unfinished = new HashSet<>();
+        for (Iterator<Job> jobs = queue.iterator(); jobs.hasNext(); ) {
+            Job job = jobs.next();
+            if (!unfinished.contains(job.account())) {
+                int before = cancelledInRecord;
+                int share = (int) Math.max(1, MAX_PER_RECORD / accounts);
+                mostInRecord = before + share - used.getOrDefault(job.account(), 0);
+                if (workOn(job)) {
+                    jobs.remove();
+                } else {
+                    unfinished.add(job.account());
+                }
+                used.merge(job.account(), cancelledInRecord - before, Integer::sum);
+            }
         }
         venue.countIf(cancelledInRecord > 0, Case.CANCEL_JOB_WORKED_ON);
     }
