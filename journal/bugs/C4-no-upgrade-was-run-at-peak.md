@@ -10,8 +10,9 @@ Found by: the tester who ran the workloads at full size, at c2afe8e.
 
 ## Fix
 
-`workloads/upgrade-compact.toml` rolls every binary, switches the rules and rolls them back in the compact layout. It has not been run.
+`workloads/upgrade-compact.toml` rolls every binary, switches the rules and rolls them back in the compact layout. It passed at e0f8ffac with a worst wait of 311 ms, but like `upgrade.toml` it rolls the binaries at 40,000 orders a second.
+`workloads/upgrade-at-peak.toml` does all of it at 300,000.
 
 ## Still open
 
-No upgrade has been shown to keep the 2 s at peak. The check is `./meridian bench workloads/upgrade-compact.toml`, which is too large for a build.
+No roll of the binaries has been shown to keep the 2 s at peak. The check is `./meridian bench workloads/upgrade-at-peak.toml`, which is too large for a build.
