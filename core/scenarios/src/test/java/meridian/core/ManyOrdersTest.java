@@ -85,6 +85,35 @@ class ManyOrdersTest {
         assertThat(core.account(TRADER).openOrders()).isEqualTo(10_001);
     }
 
+    /** The hedge fills a lot of a resting bid before each record, so there is always something to close. */
+    @Test
+    void dustDoesNotKeepItsOrdersOpen() {
+        send.deposit(TRADER, DOLLARS, INITIAL / 100);
+        order(TRADER, OTHER_BOOK, Side.Buy, 9_800, 1_000);
+        pileUp(SPOT, Side.Buy, PRICE / 100, 20_000);
+        order(HEDGE, OTHER_BOOK, Side.Sell, 9_800, 1);
+        send.index(BOOK, 8_900);
+        liquidate(BOOK, HEDGE);
+
+        for (int record = 2; record <= 8; record++) {
+            order(HEDGE, OTHER_BOOK, Side.Sell, 9_800, 1);
+            assertThat(core.account(TRADER).openOrders()).isEqualTo(20_001);
+            liquidate(OTHER_BOOK, HEDGE);
+        }
+
+        expect(0, 10_001);
+    }
+
+    @Test
+    void norCanItPutBackThoseThatAreCancelled() {
+        pileUp(SPOT, Side.Sell, PRICE, 9_999);
+        send.index(BOOK, URGENT_PRICE);
+
+        pileUp(SPOT, Side.Sell, PRICE, 2);
+
+        expect(SIZE, 10_000);
+    }
+
     @Test
     void marginForOrdersIsNoReasonToClose() {
         send.deposit(TRADER, DOLLARS, 4 * INITIAL);

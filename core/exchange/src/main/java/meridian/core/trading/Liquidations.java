@@ -26,6 +26,9 @@ public final class Liquidations {
     /** What an execution, a liquidation or a turn counts for. */
     private static final int WORK_OF_STEP = 10;
 
+    /** Or an accomplice could keep an account's orders open for ever, by filling a lot before each record. */
+    private static final int RECORDS_PER_CANCEL = 8;
+
     private static final int[] ONLY_LARGEST_HOLDERS = {LARGEST_HOLDERS};
 
     private final int[] names = new int[LiquidateDecoder.counterpartiesLength()];
@@ -139,11 +142,12 @@ public final class Liquidations {
             penalty = closeout.penalty();
             closeout.end();
             shortfalls.moveToFund(account.id(), penalty);
-            if (cannotWait && closed == 0) {
-                massCancels.forLiquidation(account.id());
-            } else if (cannotWait) {
+            if (cannotWait && closed > 0) {
                 position.find(account.id(), perpetual.id());
                 cancels.trim(account, perpetual, position, side, CancelReason.Liquidation);
+            }
+            if (cannotWait && (closed == 0 || account.liquidationCount() % RECORDS_PER_CANCEL == 0)) {
+                massCancels.forLiquidation(account.id());
             }
         }
         long paid = shortfalls.pay(account);
@@ -153,7 +157,7 @@ public final class Liquidations {
         responses.liquidated(firstSession.moveTo(account.firstSession()), instrumentId, closed, penalty, paid);
     }
 
-    /** Cancelling a million orders takes seconds. A record that closes cancels none, or many positions would take as long. */
+    /** Cancelling a million orders takes seconds. Most records that close cancel none, or many positions would take as long. */
     private boolean cannotWaitForOrders(Instrument perpetual) {
         return account.openOrders() > MassCancels.ORDERS_PER_RECORD
                 && canClose(perpetual)

@@ -225,6 +225,7 @@ public final class OrderEntry {
 
     private RejectReason checkRoom(Account account, Instrument instrument, boolean reduceOnly) {
         if (account.openOrders() >= account.maxOpenOrders()
+                || !risk.mayRestAnother(account)
                 || reduceOnly && openOrders.selectReduceOnly(account, instrument.id(), null) >= MAX_REDUCE_ONLY) {
             return RejectReason.TooManyOpenOrders;
         }

@@ -2,6 +2,7 @@ package meridian.core.trading;
 
 import static meridian.core.state.Arithmetic.bps;
 
+import meridian.core.state.Account;
 import meridian.core.state.AccountSet;
 import meridian.core.state.Assets;
 import meridian.core.state.Books;
@@ -51,6 +52,11 @@ final class Risk {
         return isClosing(position, side, quantity)
                 ? checkClosing(ticket, quantity, hold, mayRest)
                 : checkOpening(ticket, side, price, quantity, hold);
+    }
+
+    /** Spot sells need no margin, so it could otherwise put orders back as fast as its liquidation cancels them. */
+    boolean mayRestAnother(Account account) {
+        return account.openOrders() < MassCancels.ORDERS_PER_RECORD || margin.isHealthy(account);
     }
 
     /** Whether the order only closes, even if the account's others on that side fill first. Reduce-only ones give way. */

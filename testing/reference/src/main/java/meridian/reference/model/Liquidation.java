@@ -121,7 +121,7 @@ final class Liquidation {
                 cancelling.trimBeside(order, CancelReason.Liquidation);
             }
         }
-        if (cannotWait && closed == 0) {
+        if (cannotWait && (closed == 0 || account.liquidations % 8 == 0)) {
             cancelOrders(account);
         }
         long payment = settlement.coverShortfall(account);

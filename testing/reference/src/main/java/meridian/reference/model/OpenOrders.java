@@ -24,6 +24,7 @@ final class OpenOrders {
     void checkRoomFor(Order order) {
         Account account = order.account;
         require(account.openOrders < account.maxOpenOrders, RejectReason.TooManyOpenOrders);
+        require(account.openOrders < 10_000 || account.isHealthy(), RejectReason.TooManyOpenOrders);
         venue.check(
                 !order.reduceOnly || order.position.reduceOnlyOrders < MAX_REDUCE_ONLY,
                 RejectReason.TooManyOpenOrders,
