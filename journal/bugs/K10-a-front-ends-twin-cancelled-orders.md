@@ -20,6 +20,7 @@ That question is gone, and each life is judged by its own silence. A gateway rep
 The sessions are now listed during the last 800 ms of the timeout, and logged out together 60 ms before it ends. Up to one tick is taken from the replica's own clock. A default `gateway_timeout_ms` of 2.5 s had been tried instead, and broke three tests in which a front end is silent for nearly 3 s. Those pass unchanged.
 
 A review found that an election of over 600 ms began the three seconds afresh, so the orders of a front end whose machine also had the leader stayed for that much longer. A gap of up to half the timeout now counts as silence, from its start. A longer one still begins the count afresh, since nothing can be cancelled in an outage and everybody has been silent.
+[O20](O20-a-high-session-id-delayed-cancel-on-disconnect.md) and [O22](O22-a-stall-restarted-cancel-on-disconnect.md) have since changed both the listing and the count.
 
 ## Test
 

@@ -48,11 +48,17 @@ final class AbandonedSessions {
     /** What the core held at one moment: the newest announcement of each recent start. */
     private record Look(long venueNanos, Map<Start, Long> announced) {}
 
+    /** A start that was already silent when an outage began, and the time from which its silence was then being counted. */
+    private record Doubt(long aliveNanos, long countedFromNanos) {}
+
     private final ReplicaContext replica;
     private final long timeoutNanos;
 
     /** When each start whose sessions may stay last announced itself. */
     private final Map<Start, Long> present = new HashMap<>();
+
+    /** Outages excuse none of these, until it announces itself again. */
+    private final Map<Start, Doubt> doubts = new HashMap<>();
 
     /** How often each of those has announced itself again after another start of its node had. */
     private final Map<Start, Integer> comebacks = new HashMap<>();
@@ -68,6 +74,8 @@ final class AbandonedSessions {
     private long tickedNanos;
 
     private long steadySinceVenueNanos;
+    /** No silence is counted from before this, because of an outage. */
+    private long excusedUntilVenueNanos;
 
     /** A core that has just been loaded knows only one start of each node, so nobody is logged out until each could be heard. */
     private boolean couldHearAll;
@@ -124,29 +132,49 @@ final class AbandonedSessions {
         looking = false;
         long gapNanos = look.venueNanos() - venueNanos;
         if (gapNanos > OUTAGE_NANOS) {
+            doubtThoseAlreadySilent();
+            steadySinceVenueNanos = look.venueNanos();
             // A machine that dies may have had the leader too. An election still leaves the living half the timeout to
             // be heard in.
-            steadySinceVenueNanos = gapNanos > timeoutNanos / 2 ? look.venueNanos() : venueNanos;
+            long countedNanos = gapNanos > timeoutNanos / 2 ? 0 : timeoutNanos / 2;
+            excusedUntilVenueNanos = Math.max(excusedUntilVenueNanos, look.venueNanos() - countedNanos);
         }
         tickedNanos = look.venueNanos() == venueNanos ? tickedNanos : lookedNanos;
         venueNanos = look.venueNanos();
         look.announced().forEach((start, aliveNanos) -> {
-            if (!isSilent(aliveNanos) && !aliveNanos.equals(present.get(start))) {
+            if (!isSilent(start, aliveNanos) && !aliveNanos.equals(present.get(start))) {
                 lookForTwin(start);
                 present.put(start, aliveNanos);
             }
         });
-        present.values().removeIf(this::isSilent);
+        present.entrySet().removeIf(heard -> isSilent(heard.getKey(), heard.getValue()));
+        doubts.keySet().retainAll(look.announced().keySet());
         comebacks.keySet().retainAll(present.keySet());
-        couldHearAll |= isSilent(0);
+        couldHearAll |= nanosSince(excusedUntilVenueNanos) > timeoutNanos - SEQUENCING_NANOS;
         hurries = replica.current()
-                && present.values().stream()
-                        .anyMatch(aliveNanos -> silenceNanos(aliveNanos) > timeoutNanos - HURRY_NANOS);
+                && present.entrySet().stream()
+                        .anyMatch(heard -> silenceNanos(heard.getKey(), heard.getValue()) > timeoutNanos - HURRY_NANOS);
         if (couldHearAll && replica.current()) {
             held.keySet().stream()
                     .filter(start -> !present.containsKey(start))
                     .toList()
                     .forEach(this::logOutAll);
+        }
+    }
+
+    /**
+     * A start announces itself at least every 3/16 of the timeout. If none has lately, the outage may have begun before venue time
+     * showed it.
+     */
+    private void doubtThoseAlreadySilent() {
+        long latelyNanos = venueNanos - timeoutNanos / 4;
+        if (steadySinceVenueNanos < latelyNanos
+                && present.values().stream().anyMatch(aliveNanos -> aliveNanos >= latelyNanos)) {
+            present.forEach((start, aliveNanos) -> {
+                if (aliveNanos < latelyNanos) {
+                    doubts.put(start, new Doubt(aliveNanos, countedFromNanos(start, aliveNanos)));
+                }
+            });
         }
     }
 
@@ -167,16 +195,23 @@ final class AbandonedSessions {
         }
     }
 
-    private boolean isSilent(long lastAliveNanos) {
-        return silenceNanos(lastAliveNanos) > timeoutNanos - SEQUENCING_NANOS;
+    private boolean isSilent(Start start, long aliveNanos) {
+        return silenceNanos(start, aliveNanos) > timeoutNanos - SEQUENCING_NANOS;
     }
 
-    /**
-     * Silence counts from the end of the last outage, in which everybody was silent, or from its start if it was short. An idle venue's time moves in
-     * ticks, so up to one of them is taken from this node's clock.
-     */
-    private long silenceNanos(long lastAliveNanos) {
-        long sinceTickNanos = Math.min(lookedNanos - tickedNanos, TICK_NANOS);
-        return venueNanos + sinceTickNanos - Math.max(lastAliveNanos, steadySinceVenueNanos);
+    private long silenceNanos(Start start, long aliveNanos) {
+        return nanosSince(countedFromNanos(start, aliveNanos));
+    }
+
+    private long countedFromNanos(Start start, long aliveNanos) {
+        Doubt doubt = doubts.get(start);
+        return doubt != null && doubt.aliveNanos() == aliveNanos
+                ? doubt.countedFromNanos()
+                : Math.max(aliveNanos, excusedUntilVenueNanos);
+    }
+
+    /** An idle venue's time moves in ticks, so up to one of them is taken from this node's clock. */
+    private long nanosSince(long earlierVenueNanos) {
+        return venueNanos + Math.min(lookedNanos - tickedNanos, TICK_NANOS) - earlierVenueNanos;
     }
 }

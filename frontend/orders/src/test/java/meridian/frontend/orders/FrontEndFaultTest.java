@@ -299,6 +299,49 @@ class FrontEndFaultTest {
         assertThat(openOrders()).isZero();
     }
 
+    /** They go after three seconds, or as soon after that as anything can be sequenced. */
+    @ParameterizedTest
+    @CsvSource({"400, 800, 3000", "1200, 800, 3000", "2100, 800, 3000", "2100, 4000, 6200"})
+    void andThoseOfOneThatHadDiedBeforeAnOutage(int beginsMillis, int outageMillis, int goneMillis) {
+        withARestingOrder();
+        venue.runMillis(4_000);
+        venue.frontEnd(1).kill();
+        venue.runMillis(beginsMillis);
+        loseQuorumFor(outageMillis);
+        venue.runMillis(goneMillis - beginsMillis - outageMillis);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    @Test
+    void norDoesOneStallAfterAnotherPutThatOff() {
+        withARestingOrder();
+        venue.runMillis(4_000);
+        venue.frontEnd(1).kill();
+        for (int stall = 0; stall < 2; stall++) {
+            loseQuorumFor(700);
+            venue.runMillis(stall == 0 ? 1_300 : 300);
+        }
+
+        assertThat(openOrders()).isZero();
+    }
+
+    @Test
+    void butAnOutageThatBeginsWithNobodyBeingHeardCancelsNothing() {
+        withARestingOrder();
+        venue.runMillis(4_000);
+        venue.frontEnd(2).kill();
+        venue.frontEnd(3).kill();
+        venue.frontEnd(1).cutFromSequencers = true;
+        venue.runMillis(1_500);
+        loseQuorumFor(1_300);
+        venue.runMillis(500);
+        venue.frontEnd(1).cutFromSequencers = false;
+        venue.runMillis(4_000);
+
+        assertThat(openOrders()).isOne();
+    }
+
     /** It is heard last just before the first election, and finds the leader only a second after the last. */
     @ParameterizedTest
     @CsvSource({"1, 1300", "4, 1300", "1, 1600", "1, 2900", "1, 8000"})
