@@ -184,6 +184,7 @@ public abstract class OperatorRequests {
      * The one request that a price feed's session may make. A price far from the index is rejected with {@code SuspectIndex}
      * until a second confirms the jump, so a feed should just carry on. The price counts as observed at this call, and is rejected with
      * {@code StaleIndex} if it then waits for over 5 s. So make the call as soon as you have the price.
+     * While over a thousand requests have no outcome, the oldest for 2 s, the library refuses it as {@code Overloaded}.
      */
     public CompletableFuture<Response.Done> indexPrice(int instrumentId, long price) {
         return call(buffer -> new IndexPriceEncoder()

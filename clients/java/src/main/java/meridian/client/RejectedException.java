@@ -10,7 +10,7 @@ public final class RejectedException extends RuntimeException {
     RejectedException(Response.Rejected rejection) {
         super(
                 (rejection.clientOrderId() == 0
-                                ? "an order was not sent: "
+                                ? "a request was not sent: "
                                 : "request " + rejection.clientOrderId() + " was rejected: ")
                         + rejection.reason()
                         + (rejection.detail() == 0 ? "" : " (" + rejection.detail() + ")"),
@@ -20,14 +20,14 @@ public final class RejectedException extends RuntimeException {
         this.rejection = rejection;
     }
 
-    /** For an order beyond its session's window. It has no ID, so its header is all zeros. */
+    /** For an order or a price beyond its session's window. It has no ID, so its header is all zeros. */
     static RejectedException forRefusal() {
         return new RejectedException(
                 new Response.Rejected(new Response.Header(0, 0, 0, 0), RejectReason.Overloaded, 0));
     }
 
     /**
-     * Whether an order's future failed because the library did not send it. The listener then hears nothing of it.
+     * Whether a future failed because the library did not send it. The listener then hears nothing of it.
      *
      * @param failure as a future hands it to its dependents; may be null
      */

@@ -17,6 +17,7 @@ import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -29,6 +30,11 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private static final int MAX_OUTSTANDING = 65_536;
     private static final int MAX_ENCODED_BYTES = 192;
     private static final int REQUESTS_PER_CYCLE = 1_024;
+
+    // A feed that is this far behind is in an outage. More prices would only be stale by its end, and hold up the fresh
+    // ones.
+    private static final int PRICE_BACKLOG = 1_024;
+    private static final long PRICE_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private record Call(
             UnsafeBuffer request,
@@ -148,7 +154,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private int sendCalls(Session session) {
         int sent = 0;
         for (Call call; sent < REQUESTS_PER_CYCLE && session.canSend() && (call = unsent.poll()) != null; sent++) {
-            if (Envelope.isSheddable(call.request(), 0, call.length()) && !session.hasRoomForOrders()) {
+            if (!hasRoomFor(call, session)) {
                 room.release();
                 call.outcome().completeExceptionally(RejectedException.forRefusal());
             } else {
@@ -160,6 +166,14 @@ final class SessionThread implements SessionListener, AutoCloseable {
             }
         }
         return sent;
+    }
+
+    private boolean hasRoomFor(Call call, Session session) {
+        if (Envelope.templateId(call.request(), 0) == IndexPriceDecoder.TEMPLATE_ID) {
+            return unanswered.size() < PRICE_BACKLOG
+                    || call.madeNanos() - unanswered.element().madeNanos() < PRICE_BACKLOG_NANOS;
+        }
+        return !Envelope.isSheddable(call.request(), 0, call.length()) || session.hasRoomForOrders();
     }
 
     private void abandon(Queue<Call> calls) {
