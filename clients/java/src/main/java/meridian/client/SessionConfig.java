@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.NettyClientNetwork;
+import meridian.protocol.Credential;
 
 /**
  * Who logs in, and where.
@@ -35,6 +36,7 @@ public record SessionConfig(
         if (password.length() > MAX_PASSWORD_LENGTH) {
             throw new IllegalArgumentException("a password has at most " + MAX_PASSWORD_LENGTH + " characters");
         }
+        Credential.requireCarriable(password);
         if (firstResponse < 0) {
             throw new IllegalArgumentException("responses are numbered from 1");
         }

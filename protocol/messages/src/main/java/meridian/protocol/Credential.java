@@ -34,7 +34,22 @@ public final class Credential {
         return password.toString();
     }
 
+    /**
+     * @throws IllegalArgumentException for a password that would be changed on its way to the venue, so that others would match it
+     */
+    public static void requireCarriable(String password) {
+        if (!isCarriable(password)) {
+            throw new IllegalArgumentException("a password is printable ASCII, with no space at either end");
+        }
+    }
+
+    private static boolean isCarriable(String password) {
+        return password.chars().allMatch(character -> character >= ' ' && character <= '~')
+                && password.strip().equals(password);
+    }
+
     public static byte[] of(String password) {
+        requireCarriable(password);
         byte[] salt = new byte[SALT_LENGTH];
         RANDOM.nextBytes(salt);
         return salted(salt, password);
@@ -42,6 +57,7 @@ public final class Credential {
 
     /** Each guess at this one costs 20,000 times as much, which is some milliseconds. */
     public static byte[] slowOf(String password) {
+        requireCarriable(password);
         byte[] salt = new byte[SALT_LENGTH];
         RANDOM.nextBytes(salt);
         System.arraycopy(SLOW, 0, salt, 0, SLOW.length);
@@ -53,7 +69,8 @@ public final class Credential {
     }
 
     public static boolean matches(byte[] credential, String password) {
-        return MessageDigest.isEqual(credential, salted(Arrays.copyOf(credential, SALT_LENGTH), password));
+        return isCarriable(password)
+                && MessageDigest.isEqual(credential, salted(Arrays.copyOf(credential, SALT_LENGTH), password));
     }
 
     private static byte[] salted(byte[] salt, String password) {
