@@ -1,6 +1,6 @@
 # F18: `DropCopyClient` was refused when it started again from its last fill
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the client library, on real processes.
 
@@ -16,17 +16,16 @@ A receipt covered every number that had been sent, so the archive dropped the he
 
 The receipts of a `LIFELONG` connection, which the library's is, end at its last report. Other engines keep the number of every message themselves.
 
-What follows that report is kept for a day. After that the venue cannot say whether it was heartbeats or reports, since neither the state nor any later message has the number of a firm's last fill. Adding it would change the rules' output, and has not been tried.
-A refusal is then the safe answer. A program avoids it by also keeping `nextNumber()`, as the listener's documentation now says.
+What follows that report is kept for a day. After that the venue could not say whether it had been heartbeats or reports, and refused. Now each message of a clearing stream says how many numbers lie between it and the last report
+(`sinceLastReport`). When a resend begins at a number that has expired, the front end reads the oldest message that is left. If that shows that no report has gone, one gap fill covers them all (`ExpiredNumbers`). This holds for any engine.
+A repeat of a rejected report counts as a report.
 
 ## Test
 
 `DropCopyTest.theArchiveIsToldWhatAFirmThatIsStillThereHasBeenSent` demanded a receipt beyond the last fill, which was the bug. It now demands one that ends exactly there, and failed before.
+So did `aFirmWhoseLastFillIsOlderThanTheArchiveStartsAgainFromIt`, and three of the four cases after it. The other shows that a repeat is never passed over.
 
 ## Cost
 
-The archive keeps a firm's last heartbeats for a day, as it always did for a firm without fills.
-
-## Still open
-
-A program that starts `DropCopyClient` from a fill that is over a day old can be told that messages are no longer retained, although they were only heartbeats. Nothing is lost, and keeping `nextNumber()` avoids it: `DropCopyTest.aFirmWhoseLastFillIsOlderThanTheArchiveStartsAgainFromIt`.
+The archive keeps a firm's last heartbeats for a day, as it always did for a firm without fills. `ClearingFill` and `ClearingNumberReserved` are 8 bytes longer, and the state has one more column,
+so history made before this replays differently (data format 5). A refusal takes one more read from the archive.

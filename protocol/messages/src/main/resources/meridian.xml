@@ -488,11 +488,13 @@
     <field name="filledQuantity" id="14" type="int64"/>
     <field name="filledValue" id="15" type="int64"/>
     <field name="fee" id="16" type="int64"/>
+    <field name="sinceLastReport" id="17" type="int64" sinceVersion="2"/>
   </sbe:message>
   <sbe:message name="ClearingNumberReserved" id="181">
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
     <field name="token" id="3" type="int64"/>
+    <field name="sinceLastReport" id="4" type="int64" sinceVersion="2"/>
   </sbe:message>
 
   <!-- Subscribing to market data: docs/market-data.md. -->

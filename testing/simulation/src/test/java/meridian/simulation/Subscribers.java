@@ -28,6 +28,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** A market data subscriber and a clearing firm, which must get every message of theirs once, in order and exactly. */
 final class Subscribers implements MarketDataListener, DropCopyListener {
     private static final int SEQUENCED_AT = Envelope.HEADER_BYTES + ClearingFillDecoder.timeEncodingOffset();
+    private static final int SINCE_LAST_REPORT =
+            Envelope.HEADER_BYTES + ClearingFillDecoder.sinceLastReportEncodingOffset();
 
     private final Oracle oracle;
     private final MarketDataClient marketData;
@@ -132,6 +134,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
                 .get((int) number - 1)
                 .clone());
         expected.putLong(SEQUENCED_AT, MILLISECONDS.toNanos(NANOSECONDS.toMillis(expected.getLong(SEQUENCED_AT))));
+        expected.putLong(SINCE_LAST_REPORT, 0); // FIX does not carry it.
         byte[] reported = Messages.copy(fill, offset, length);
         oracle.demand(
                 Arrays.equals(reported, expected.byteArray()),

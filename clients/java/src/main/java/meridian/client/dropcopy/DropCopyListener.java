@@ -6,13 +6,12 @@ import org.agrona.DirectBuffer;
 
 /**
  * Called on the thread that polls the network. Each ExecutionReport comes as an SBE {@code ClearingFill} with its header,
- * valid only during the call, and with its time cut to whole milliseconds.
+ * valid only during the call, and with its time cut to whole milliseconds. Its {@code sinceLastReport} is always 0.
  */
 @FunctionalInterface
 public interface DropCopyListener extends ConnectionListener {
     /**
-     * In order and once. Keep {@code number + 1} with the fill, to start from after a restart. The venue keeps what follows it for a
-     * day, so a firm that may have no fill for that long should also keep {@link DropCopyClient#nextNumber} every hour or so.
+     * In order and once. Keep {@code number + 1} with the fill, to start from after a restart.
      */
     void onFill(long number, DirectBuffer fill, int offset, int length);
 

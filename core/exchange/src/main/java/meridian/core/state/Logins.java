@@ -18,6 +18,7 @@ public final class Logins extends DenseTable {
     private static final Column NEXT_OF_ACCOUNT = LAYOUT.unsigned("nextSessionId", Layout.ID_BITS);
     private static final Column LAST_OF_ACCOUNT = LAYOUT.unsigned("lastSessionId", Layout.ID_BITS);
     private static final Column REPORTS = LAYOUT.number("clearingReports");
+    private static final Column SINCE_LAST_REPORT = LAYOUT.number("sinceLastReport");
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
 
     /** No part of the state: it tells those who read this copy when to look at a credential again. */
@@ -97,5 +98,12 @@ public final class Logins extends DenseTable {
 
     public long nextReportNumber(int session) {
         return add(check(session), REPORTS, 1);
+    }
+
+    /** Returns how many numbers before the next have gone to session messages since the last report, and counts the next. */
+    public long countSinceLastReport(int session, boolean nextIsReport) {
+        long count = get(check(session), SINCE_LAST_REPORT);
+        set(session, SINCE_LAST_REPORT, nextIsReport ? 0 : count + 1);
+        return count;
     }
 }

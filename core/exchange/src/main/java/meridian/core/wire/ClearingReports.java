@@ -40,12 +40,20 @@ public final class ClearingReports {
                 .int64(ClearingFillEncoder.openQuantityEncodingOffset(), order.open())
                 .int64(ClearingFillEncoder.filledQuantityEncodingOffset(), order.filled())
                 .int64(ClearingFillEncoder.filledValueEncodingOffset(), order.filledValue())
-                .int64(ClearingFillEncoder.feeEncodingOffset(), fee);
+                .int64(ClearingFillEncoder.feeEncodingOffset(), fee)
+                .int64(
+                        ClearingFillEncoder.sinceLastReportEncodingOffset(),
+                        logins.countSinceLastReport(clearingSession, true));
         filled.send(clearingSession, logins.nextReportNumber(clearingSession));
     }
 
+    /** A negative token is for a report that is repeated. */
     public void numberReserved(int clearingSession, long token) {
-        reserved.encoder.sequence(venue.sequence()).time(venue.nowNanos()).token(token);
+        reserved.encoder
+                .sequence(venue.sequence())
+                .time(venue.nowNanos())
+                .token(token)
+                .sinceLastReport(logins.countSinceLastReport(clearingSession, token < 0));
         reserved.send(clearingSession, logins.nextReportNumber(clearingSession));
     }
 }

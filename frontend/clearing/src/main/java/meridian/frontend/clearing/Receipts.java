@@ -41,13 +41,13 @@ final class Receipts {
         sentThrough = through;
     }
 
-    void onSent(long number) {
-        if (number >= sentFrom) {
-            sentThrough = Math.max(sentThrough, number);
+    void onSent(long first, long last) {
+        sentThrough = Math.max(sentThrough, last);
+        if (first >= sentFrom) {
             return;
         }
-        resentFrom = number == resentThrough + 1 ? resentFrom : number;
-        resentThrough = number;
+        resentFrom = first == resentThrough + 1 ? resentFrom : first;
+        resentThrough = Math.min(last, sentFrom - 1);
         sentFrom = resentThrough + 1 == sentFrom ? resentFrom : sentFrom;
     }
 

@@ -54,6 +54,7 @@ final class ReportStream {
     private Cursor originals;
 
     private ResentRejects resentRejects;
+    private ExpiredNumbers expired;
 
     /** Null unless the firm has been, or is about to be, asked for what it sent before its Logon. */
     private SessionMessage askForRejects;
@@ -146,6 +147,7 @@ final class ReportStream {
             long end = lastMsgSeqNum == 0 ? highestSent : era.base() + Math.min(lastMsgSeqNum, highestMsgSeqNum);
             // A range still being resent is merged with the new one: too much is harmless, too little is not.
             cursor.seek(resendThrough > 0 ? Math.min(from, cursor.next()) : from);
+            expired.stop();
             resendThrough = Math.max(resendThrough, end);
             if (!hasResent && from < sentFrom) {
                 skippedFrom = from;
@@ -220,6 +222,7 @@ final class ReportStream {
             venueMinusLocalNanos = logon.answerTimeNanos(reserved.time()) - clock.nanoTime();
             cursor = new Cursor(session, firm.stream(), number);
             originals = new Cursor(session, firm.stream(), number);
+            expired = new ExpiredNumbers(new Cursor(session, firm.stream(), number));
             resentRejects = new ResentRejects(new Cursor(session, firm.stream(), number), this::onRejectLost);
         }
         session.serveSoon();
@@ -272,6 +275,7 @@ final class ReportStream {
         if (cursor != null) {
             cursor.stop();
             originals.stop();
+            expired.stop();
             resentRejects.close();
         }
         firm.connections.remove(this);
@@ -316,6 +320,9 @@ final class ReportStream {
             }
             sent++;
         }
+        if (resendThrough > 0 && cursor.oldestRetained() > cursor.next() && mayPassExpired(nowNanos)) {
+            return sent;
+        }
         // A repeat is as gone as its original, and the firm can go on only after it.
         long oldestRetained = originals.oldestRetained() != 0 ? cursor.next() + 1 : cursor.oldestRetained();
         if (oldestRetained != 0) {
@@ -327,6 +334,18 @@ final class ReportStream {
             originals.stop();
         }
         return sent;
+    }
+
+    /** Gap-fills what is no longer retained if it was only session messages. Returns false once it is known that it cannot. */
+    private boolean mayPassExpired(long nowNanos) {
+        long first = cursor.next();
+        ExpiredNumbers.Finding finding = expired.lookInto(first, cursor.oldestRetained(), nowNanos);
+        if (finding == ExpiredNumbers.Finding.NO_REPORT) {
+            long last = Math.min(cursor.oldestRetained() - 1, resendThrough);
+            sendGapFillOutsideStream(first - era.base(), last + 1 - era.base());
+            onSent(first, last);
+        }
+        return finding != ExpiredNumbers.Finding.MAYBE_A_REPORT;
     }
 
     private boolean mayGoOnInEra() {
@@ -377,15 +396,19 @@ final class ReportStream {
         } else {
             sendGapFill(number);
         }
-        receipts.onSent(number);
-        highestSent = Math.max(highestSent, number);
-        if (number == resendThrough) {
+        onSent(number, number);
+        return true;
+    }
+
+    private void onSent(long first, long last) {
+        receipts.onSent(first, last);
+        highestSent = Math.max(highestSent, last);
+        if (last == resendThrough) {
             resendThrough = 0;
             cursor.seek(highestSent + 1);
         } else {
-            cursor.seek(number + 1);
+            cursor.seek(last + 1);
         }
-        return true;
     }
 
     private boolean hasNotSent(long number) {

@@ -53,7 +53,7 @@ public final class ExecutionReport {
         }
     }
 
-    /** Recovers the fill exactly, except that its time is cut to whole milliseconds. */
+    /** Recovers the fill exactly, except that its time is cut to whole milliseconds and {@code sinceLastReport} is left alone. */
     public static void read(FixMessage report, ClearingFillEncoder fill) {
         fill.sequence(report.integer(Tag.SECONDARY_EXEC_ID))
                 .time(report.time(Tag.TRANSACT_TIME))

@@ -75,9 +75,6 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "F18: nothing says that the numbers which are no longer retained were only heartbeats",
-            withExceptions = AssertionError.class)
     void aFirmWhoseLastFillIsOlderThanTheArchiveStartsAgainFromIt() {
         new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");
         venue.trade(10, 11, 1, MID, 1);
@@ -85,6 +82,63 @@ class DropCopyTest extends DropCopyScene {
         venue.restartFrontEnds();
 
         assertThat(newsOfAClientWith(PASSWORD, 3)).containsExactly("a fill");
+    }
+
+    @Test
+    void andSoDoesAnEngineButNeverPastAFill() {
+        logOnThreeTimesAndRetainFrom(5);
+
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 3))
+                .expect("6 A", "3 4 again 5", "5 4 again 6", "6 4 again 7");
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2))
+                .expect("7 A", "0 3 messages before 5 are no longer retained", "closed");
+    }
+
+    @Test
+    void norPastTheEndOfTheResend() {
+        logOnThreeTimesAndRetainFrom(5);
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("6 A");
+
+        firm.resend(3, 3);
+        firm.expect("3 4 again 4");
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("7 8 3-1");
+    }
+
+    @Test
+    void norPastARepeat() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.reject(1, 99);
+        firm.expect("4 8 repeat 1-1");
+        venue.trade(10, 11, 1, MID, 1);
+        venue.replicas.forEach(replica -> replica.oldestRetained = 5);
+        venue.restartFrontEnds();
+
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 3))
+                .expect("6 A", "0 3 messages before 5 are no longer retained", "closed");
+    }
+
+    @Test
+    void evenIfMoreExpiresMeanwhile() {
+        logOnThreeTimesAndRetainFrom(4);
+        venue.replicas.forEach(replica -> replica.replaySteps = 20);
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 3));
+        venue.runUntil(
+                "the question about number 4",
+                () -> venue.replicas.stream().anyMatch(replica -> replica.lastReplayFrom == 4));
+        venue.replicas.forEach(replica -> replica.oldestRetained = 5);
+
+        firm.expect("6 A", "3 4 again 4", "4 4 again 5", "5 4 again 6", "6 4 again 7");
+    }
+
+    private void logOnThreeTimesAndRetainFrom(long number) {
+        for (int logon = 3; logon <= 5; logon++) {
+            new Firm(FIRM, PASSWORD, any -> {}).expect(logon + " A");
+        }
+        venue.replicas.forEach(replica -> replica.oldestRetained = number);
+        venue.restartFrontEnds();
     }
 
     @Test
@@ -709,7 +763,10 @@ class DropCopyTest extends DropCopyScene {
             if (Envelope.templateId(message, 0) == ClearingFillDecoder.TEMPLATE_ID) {
                 UnsafeBuffer fill = new UnsafeBuffer(message.byteArray().clone());
                 long timeNanos = Envelope.timeNanos(message, 0);
-                new ClearingFillEncoder().wrap(fill, Envelope.HEADER_BYTES).time(timeNanos - timeNanos % 1_000_000);
+                new ClearingFillEncoder()
+                        .wrap(fill, Envelope.HEADER_BYTES)
+                        .time(timeNanos - timeNanos % 1_000_000)
+                        .sinceLastReport(0);
                 fills.add(fill);
             }
         }

@@ -40,6 +40,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     int submitted;
     int looks;
     int replays;
+    long lastReplayFrom;
     int replaySteps = 1;
     int lookSteps = 1;
     int mostMessagesAsked;
@@ -115,6 +116,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public void read(Channel channel, int key, long from, int limit, Reader reader) {
         replays++;
+        lastReplayFrom = from;
         messagesAsked += limit;
         mostMessagesAsked = Math.max(mostMessagesAsked, messagesAsked);
         after(replaySteps, () -> {

@@ -3,6 +3,7 @@ package meridian.reference.check;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import org.agrona.DirectBuffer;
@@ -87,10 +88,11 @@ final class Stamp {
         return digestOfCopy(header.encodedLength() + shed.encodedLength());
     }
 
-    /** FIX 4.4 carries time in whole milliseconds. */
+    /** FIX 4.4 carries time in whole milliseconds, and {@code sinceLastReport} only as gap fills. */
     int digestOfReport(DirectBuffer fill) {
         fill.getBytes(0, bytes, 0, fill.capacity());
         copy.putLong(Messages.TIME, TimeUnit.NANOSECONDS.toMillis(copy.getLong(Messages.TIME)));
+        copy.putLong(MessageHeaderEncoder.ENCODED_LENGTH + ClearingFillEncoder.sinceLastReportEncodingOffset(), 0);
         return digestOfCopy(fill.capacity());
     }
 

@@ -172,6 +172,7 @@ final class Outputs {
     }
 
     void cleared(Order order, Liquidity liquidity, long price, long quantity, long fee) {
+        Session firm = venue.sessions.get(order.account.clearingSessionId);
         report(
                 order.account.clearingSessionId,
                 new ClearingFillEncoder()
@@ -191,17 +192,24 @@ final class Outputs {
                         .openQuantity(order.open)
                         .filledQuantity(order.filled)
                         .filledValue(order.filledValue)
-                        .fee(fee));
+                        .fee(fee)
+                        .sinceLastReport(firm.reports - firm.lastReport));
+        firm.lastReport = firm.reports;
     }
 
     void clearingNumberReserved(int sessionId, long token) {
+        Session firm = venue.sessions.get(sessionId);
         report(
                 sessionId,
                 new ClearingNumberReservedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
-                        .token(token));
+                        .token(token)
+                        .sinceLastReport(firm.reports - firm.lastReport));
+        if (token < 0) {
+            firm.lastReport = firm.reports;
+        }
     }
 
     void instrumentUpdate(Instrument instrument) {

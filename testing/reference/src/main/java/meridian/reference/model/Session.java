@@ -23,6 +23,8 @@ final class Session {
     long requests;
     long responses;
     long reports;
+    /** The number of its last fill or repeated report. */
+    long lastReport;
 
     /** 0 for a session that has no rate limit. */
     private final long intervalNanos;

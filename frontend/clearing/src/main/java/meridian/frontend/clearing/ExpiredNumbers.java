@@ -1,0 +1,60 @@
+package meridian.frontend.clearing;
+
+import meridian.frontend.common.Cursor;
+import meridian.frontend.common.MessageRun;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.ClearingNumberReservedDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
+
+/** Finds out whether numbers that are no longer retained were only session messages. The oldest message that is left says so. */
+final class ExpiredNumbers {
+    enum Finding {
+        NOT_YET,
+        NO_REPORT,
+        MAYBE_A_REPORT
+    }
+
+    private final Cursor cursor;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ClearingFillDecoder fill = new ClearingFillDecoder();
+    private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
+
+    /** The oldest retained number that is being looked into, or 0. The cursor is beyond it if that has expired meanwhile. */
+    private long askedAbout;
+
+    ExpiredNumbers(Cursor cursor) {
+        this.cursor = cursor;
+    }
+
+    /** About the numbers from the first up to, but not including, the oldest that is retained. */
+    Finding lookInto(long first, long oldestRetained, long nowNanos) {
+        long next = Math.max(cursor.next() + 1, cursor.oldestRetained());
+        if (oldestRetained != askedAbout || cursor.oldestRetained() != 0) {
+            cursor.stop();
+            cursor.seek(oldestRetained != askedAbout ? oldestRetained : next);
+            askedAbout = oldestRetained;
+        }
+        MessageRun run = cursor.fetch(nowNanos);
+        if (run == null && cursor.isBehind()) {
+            return Finding.NOT_YET;
+        }
+        long number = cursor.next();
+        boolean noReport = run != null && number - sinceLastReport(run.bytes(), run.offset(number)) <= first;
+        stop();
+        return noReport ? Finding.NO_REPORT : Finding.MAYBE_A_REPORT;
+    }
+
+    /** Gives back the connection's turn for a replay. */
+    void stop() {
+        cursor.stop();
+        askedAbout = 0;
+    }
+
+    private long sinceLastReport(DirectBuffer message, int offset) {
+        return Envelope.templateId(message, offset) == ClearingFillDecoder.TEMPLATE_ID
+                ? fill.wrapAndApplyHeader(message, offset, header).sinceLastReport()
+                : reserved.wrapAndApplyHeader(message, offset, header).sinceLastReport();
+    }
+}
