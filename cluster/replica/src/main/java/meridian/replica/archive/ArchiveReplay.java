@@ -76,7 +76,7 @@ public final class ArchiveReplay {
         nextRoundNanos = nowNanos + ROUND_NANOS;
         dueAfter = NOT_DUE;
         long through = Math.max(coreStart, store.throughSequence());
-        long inReachAfter = Math.max(oldestRecord - 1, store.givenUpThrough());
+        long inReachAfter = Math.max(oldestRecord - 1, store.unwantedThrough());
         if (store.holdings().gaps(inReachAfter, through).isEmpty()) {
             store.replayableAfter(inReachAfter);
             roundsWaited = 0;

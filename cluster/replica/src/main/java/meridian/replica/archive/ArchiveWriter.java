@@ -69,7 +69,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         this.cutWanted = cutWanted;
         this.batchBytes = batchBytes;
         Holdings held = store.holdings();
-        wanted.addAll(held.gaps(Math.max(afterSequence, store.givenUpThrough()), held.throughSequence));
+        wanted.addAll(held.gaps(Math.max(afterSequence, store.unwantedThrough()), held.throughSequence));
         wanted.add(new Chunk(Math.max(afterSequence, held.throughSequence), Long.MAX_VALUE, 0));
         beginNextRun();
     }

@@ -31,7 +31,11 @@ final class ChunkStore implements ArchivedFiles {
     private final Path directory;
     private final SpareFiles spares;
     private final long maxBytes;
+    /** For its age, which holds for every archive and for good. */
     private final GivenUp givenUp;
+    /** For want of room, which holds only here, and only until there is room again. */
+    private final GivenUp crowdedOut;
+
     private final Engines engines;
     private final Deliveries deliveries;
     private final StreamIndex index = new StreamIndex();
@@ -52,12 +56,15 @@ final class ChunkStore implements ArchivedFiles {
         this.maxBytes = maxBytes;
         engines = new Engines(directory.resolveSibling(directory.getFileName() + "-engines"));
         deliveries = new Deliveries(engines);
-        givenUp = new GivenUp(directory, files());
+        givenUp = new GivenUp(directory, ".given-up", files());
+        crowdedOut = new GivenUp(directory, ".given-up-for-room", files());
         deleteUncertified();
         List<Chunk> found =
                 files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
-        if (found.stream().noneMatch(chunk -> chunk.throughSequence() >= givenUp.through())) {
-            givenUp.forget();
+        for (GivenUp mark : List.of(givenUp, crowdedOut)) {
+            if (found.stream().noneMatch(chunk -> chunk.throughSequence() >= mark.through())) {
+                mark.forget();
+            }
         }
         holdings = new Holdings(found, List.of(), 0);
         retireUnheld(found.stream());
@@ -104,12 +111,28 @@ final class ChunkStore implements ArchivedFiles {
 
     /** The runs of records, up to this one, whose output is missing although a replay can make it. Oldest first. */
     List<Chunk> replayableGaps(Holdings held, long through) {
-        return held.gaps(Math.max(replayableAfter, givenUpThrough()), through);
+        return held.gaps(Math.max(replayableAfter, unwantedThrough()), through);
     }
 
     @Override
     public long givenUpThrough() {
         return givenUp.through();
+    }
+
+    /** No output up to this record is to be made again just now. */
+    long unwantedThrough() {
+        return Math.max(givenUp.through(), crowdedOut.through());
+    }
+
+    boolean hasDroppedForRoom() {
+        return crowdedOut.through() > 0;
+    }
+
+    /** What was dropped for want of room is a gap from now on, and so is copied back or made again. */
+    synchronized void onRoomAgain() throws IOException {
+        replayableAfter = 0;
+        crowdedOut.forget();
+        hold(holdings.sound(), holdings.damaged.stream(), Math.min(holdings.expiredThrough, givenUp.through()));
     }
 
     @Override
@@ -191,7 +214,7 @@ final class ChunkStore implements ArchivedFiles {
         Chunk oldest = thinnedEarly.poll();
         if (oldest != null) {
             SharedDisk.delete(oldest.uncertifiedPath(directory));
-            givenUp.note(oldest.throughSequence());
+            crowdedOut.note(oldest.throughSequence());
         }
         return oldest;
     }
@@ -234,6 +257,7 @@ final class ChunkStore implements ArchivedFiles {
     synchronized void moveOut(Chunk chunk, Path to) throws IOException {
         Path file = chunk.path(directory);
         givenUp.forget();
+        crowdedOut.forget();
         Files.move(file, to.resolve(file.getFileName()), REPLACE_EXISTING);
         index.remove(chunk);
         holdings = new Holdings(
@@ -259,11 +283,20 @@ final class ChunkStore implements ArchivedFiles {
 
     /** Gives up this thinned chunk, and the hope of copying anything older. */
     synchronized void expire(Chunk chunk) throws IOException {
+        drop(chunk, givenUp);
+    }
+
+    /** The same until {@link #onRoomAgain}. */
+    synchronized void crowdOut(Chunk chunk) throws IOException {
+        drop(chunk, crowdedOut);
+    }
+
+    private void drop(Chunk chunk, GivenUp mark) throws IOException {
         hold(
                 holdings.sound().filter(held -> !held.equals(chunk)),
                 holdings.damaged.stream(),
                 Math.max(holdings.expiredThrough, chunk.throughSequence()));
-        givenUp.note(chunk.throughSequence());
+        mark.note(chunk.throughSequence());
     }
 
     /** Its records then count as a gap, which {@link ArchiveRefill} or {@link ArchiveReplay} fills. Ignored for a chunk that has gone meanwhile. */

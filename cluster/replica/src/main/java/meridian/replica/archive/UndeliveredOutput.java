@@ -20,6 +20,9 @@ final class UndeliveredOutput {
     private static final int WARNING_SHARE = 24;
 
     private static final int WARNING_RESERVES = 4;
+    /** With less, what is fetched again would soon be dropped again. */
+    private static final int REFILL_RESERVES = 2;
+
     private static final long MINUTE_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long NEVER = Long.MIN_VALUE;
 
@@ -60,6 +63,9 @@ final class UndeliveredOutput {
     boolean step(long nowNanos) throws IOException {
         if (store.venueSecond() == 0) {
             return false;
+        }
+        if (store.hasDroppedForRoom() && freeBytes.getAsLong() >= REFILL_RESERVES * reserveBytes) {
+            store.onRoomAgain();
         }
         List<Chunk> thinned = store.holdings().thinned;
         long free = measureRoom();
@@ -116,7 +122,8 @@ final class UndeliveredOutput {
         }
         String reason = "the disk has less room than output_reserve_mb";
         if (!thinned.isEmpty()) {
-            drop(thinned.get(0), reason, nowNanos);
+            store.crowdOut(thinned.get(0));
+            countDropped(thinned.get(0), reason, nowNanos);
             return true;
         }
         Chunk uncertified = mayDropUncertified ? store.dropUncertified() : null;
@@ -144,7 +151,8 @@ final class UndeliveredOutput {
                 && nowNanos - warnedAtNanos.getOrDefault(oldest.throughSequence(), nowNanos) < warningNanos) {
             return false;
         }
-        drop(oldest, "it is older than undelivered_keep_s", nowNanos);
+        store.expire(oldest);
+        countDropped(oldest, "it is older than undelivered_keep_s", nowNanos);
         if (!oldest.isEmpty()) {
             // An engine that has stayed away all this time, and through the warning, is taken to be gone for good.
             store.engines().forgetSilentSince(oldest.thinnedAtSecond());
@@ -152,13 +160,8 @@ final class UndeliveredOutput {
         return true;
     }
 
-    private void drop(Chunk chunk, String reason, long nowNanos) throws IOException {
-        store.expire(chunk);
-        warnedAtNanos.remove(chunk.throughSequence());
-        countDropped(chunk, reason, nowNanos);
-    }
-
     private void countDropped(Chunk chunk, String reason, long nowNanos) {
+        warnedAtNanos.remove(chunk.throughSequence());
         if (chunk.isEmpty()) {
             return;
         }

@@ -13,6 +13,6 @@ public interface ArchivedFiles {
     /** The output up to this record is certified and on the disk, as far as any replay could make it. */
     long needsHistoryAfter();
 
-    /** The output up to this record has been dropped on purpose. */
+    /** The output up to this record has been dropped for its age. */
     long givenUpThrough();
 }

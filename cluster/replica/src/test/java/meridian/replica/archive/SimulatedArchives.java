@@ -58,6 +58,9 @@ final class SimulatedArchives {
     /** Of a disk that holds nothing else. */
     long diskBytes = Long.MAX_VALUE;
 
+    /** By snapshotter: what somebody else has put there. */
+    final long[] junkBytes = new long[2];
+
     private final Fabric fabric;
     private final long[][] lastNumbers = new long[Channel.values().length][16];
 
@@ -186,7 +189,8 @@ final class SimulatedArchives {
 
         Snapshotter(SimulatedNode node) {
             this.node = node;
-            archive = OutputArchive.start(node, () -> mayServe, () -> diskBytes - usedBytes());
+            int index = cluster.nodes(NodeRole.SNAPSHOTTER).indexOf(node.config());
+            archive = OutputArchive.start(node, () -> mayServe, () -> diskBytes - usedBytes() - junkBytes[index]);
             long coreStart = head;
             writer = archive.writerAfter(coreStart, SimulatedArchives::stampAt);
             Network network = node.newNetwork();

@@ -14,8 +14,11 @@ import java.util.List;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.replica.archive.SimulatedArchives.Reading;
+import meridian.replica.peer.ArchivedFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UndeliveredOutputTest {
     private static final int AWAY = 1;
@@ -188,6 +191,47 @@ class UndeliveredOutputTest {
         leaveFree(0);
         assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained).isEqualTo(11);
         assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isEqualTo(1);
+    }
+
+    @Test
+    void whatWasDroppedForRoomIsCopiedBackOnceThereIsRoom() {
+        startWithUndeliveredOutput();
+        leaveFree(100 * RESERVE_BYTES);
+        venue.junkBytes[0] = 100 * RESERVE_BYTES;
+        venue.runMillis(5_000);
+        assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isOne();
+
+        venue.junkBytes[0] = 0;
+        venue.runMillis(30_000);
+        venue.kill(1);
+
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+    }
+
+    @ParameterizedTest(name = "restarted: {0}")
+    @ValueSource(booleans = {false, true})
+    void orCountsAsAGapThatAReplayCanFill(boolean restarted) {
+        startWithUndeliveredOutput();
+        leaveFree(0);
+        if (restarted) {
+            venue.kill(0);
+            venue.start(0);
+            venue.runMillis(5_000);
+        }
+        ArchivedFiles files = venue.snapshotters[0].archive.files();
+        assertThat(files.needsHistoryAfter())
+                .as("a disk that stays full holds no history back")
+                .isEqualTo(venue.head);
+        assertThat(files.givenUpThrough())
+                .as("what keeps the other from replaying")
+                .isZero();
+
+        leaveFree(2 * RESERVE_BYTES);
+
+        assertThat(files.needsHistoryAfter()).isZero();
+        assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained)
+                .as("it is not gone")
+                .isZero();
     }
 
     @Test

@@ -1,0 +1,28 @@
+# R28: A disk that was full for seconds left one copy of undelivered fills
+
+Status: fixed.
+
+Found by: a tester of the operator's tools, on real processes.
+
+## How it showed
+
+Somebody else's file filled one snapshotter's disk for 16 s, and it dropped its undelivered output. With room again it reported nothing amiss, and copied nothing back. When the other's disk was later replaced, or was briefly full too,
+a trader was told that a fill of a minute before was gone. The stream still had its record.
+
+## Cause
+
+A drop for want of room was noted like one for age. So it was no gap, and it also kept the other snapshotter from replaying its own gap.
+
+## Fix
+
+Such a drop has a mark of its own, which the other snapshotter is not told. Once twice `output_reserve_mb` is free the mark is forgotten, and what was dropped is a gap like any other: it is copied back or replayed, and history is kept for it.
+The marks stay while the disk is short, or a disk that is too small would never let history go.
+
+## Test
+
+`UndeliveredOutputTest.whatWasDroppedForRoomIsCopiedBackOnceThereIsRoom` and `orCountsAsAGapThatAReplayCanFill`, which failed before.
+
+## Cost
+
+A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not fit, it waits for more room and says so.
+While every snapshotter's disk is full at once, such output is still `gone`, and for good if the stream drops its records meanwhile.
