@@ -192,23 +192,30 @@ public final class RelayTail implements StreamTail {
         return false;
     }
 
+    /** A relay's disk may be of another history even if its next block follows on, as every first block does. */
     private boolean openFrom(LocalRelay relay, long sequence) {
-        boolean fits = openIfChained(sequence);
-        if (!fits && !passedOver.contains(relay)) {
+        if (followsOn(sequence)) {
+            return relay.isVouchedFor() && openIfChained(sequence);
+        }
+        if (!passedOver.contains(relay)) {
             passedOver.add(relay);
         }
-        return fits;
+        return false;
     }
 
-    private boolean openIfChained(long sequence) {
+    private boolean followsOn(long sequence) {
         boolean fits = rewound || (resumed && block.firstSequence() < sequence)
                 ? block.digest() == lastDigest
                 : block.firstSequence() == sequence && block.previousDigest() == lastDigest;
-        if (chained && !fits) {
-            if (!forkReported) {
-                forkReported = true;
-                node.admin().event("stream_forked", sequence, "a relay offers another history, and is passed over");
-            }
+        if (chained && !fits && !forkReported) {
+            forkReported = true;
+            node.admin().event("stream_forked", sequence, "a relay offers another history, and is passed over");
+        }
+        return fits || !chained;
+    }
+
+    private boolean openIfChained(long sequence) {
+        if (!followsOn(sequence)) {
             return false;
         }
         chained = true;

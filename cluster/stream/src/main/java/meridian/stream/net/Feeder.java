@@ -102,6 +102,11 @@ public final class Feeder implements AutoCloseable {
         return leader;
     }
 
+    /** See {@link Standing#isVouchedFor}. There must be a source. */
+    public boolean sourceIsVouchedFor() {
+        return sources[current].isVouchedFor();
+    }
+
     public boolean hasSource() {
         return current != NONE;
     }

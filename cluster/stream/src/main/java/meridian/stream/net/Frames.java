@@ -17,7 +17,7 @@ final class Frames {
     /** To the server: a number (8) that could not be read from its files. */
     static final byte DAMAGE = 3;
     /**
-     * From the server: oldest (8), last (8), retain from (8), leads (1), applied Raft index (8), and each voter's ID (4). Also
+     * From the server: oldest (8), last (8), retain from (8), flags (1), applied Raft index (8), and each voter's ID (4). Also
      * its heartbeat.
      */
     static final byte STATUS = 4;
@@ -25,6 +25,10 @@ final class Frames {
     static final byte DATA = 5;
     /** To the server: a number (8), which may be in its archive. The answer is one {@link #DATA} frame, perhaps empty. */
     static final byte FETCH = 6;
+
+    // The flags of a status.
+    static final int LEADS = 1;
+    static final int VOUCHED_FOR = 2;
 
     static final int STATUS_HEADER_BYTES = 34;
     static final int DATA_HEADER_BYTES = 5;
@@ -61,7 +65,7 @@ final class Frames {
         out.putLong(1, oldest, LITTLE_ENDIAN);
         out.putLong(9, last, LITTLE_ENDIAN);
         out.putLong(17, retainFrom, LITTLE_ENDIAN);
-        out.putByte(25, (byte) (standing.leads() ? 1 : 0));
+        out.putByte(25, (byte) ((standing.leads() ? LEADS : 0) | (standing.isVouchedFor() ? VOUCHED_FOR : 0)));
         out.putLong(26, standing.appliedIndex(), LITTLE_ENDIAN);
         List<Integer> voters = standing.voters();
         for (int i = 0; i < voters.size(); i++) {

@@ -39,7 +39,7 @@ public final class Source extends Connection {
     private long retainFrom;
     private long appliedIndex;
     private int[] voters = {};
-    private boolean leads;
+    private int flags;
     private boolean abreast;
     private long wantedAtLastStatus;
 
@@ -136,7 +136,11 @@ public final class Source extends Connection {
     }
 
     public boolean leads() {
-        return leads;
+        return (flags & Frames.LEADS) != 0;
+    }
+
+    boolean isVouchedFor() {
+        return known && (flags & Frames.VOUCHED_FOR) != 0;
     }
 
     @Override
@@ -178,7 +182,7 @@ public final class Source extends Connection {
         oldestSequence = frame.getLong(offset + 1, LITTLE_ENDIAN);
         lastSequence = frame.getLong(offset + 9, LITTLE_ENDIAN);
         retainFrom = frame.getLong(offset + 17, LITTLE_ENDIAN);
-        leads = frame.getByte(offset + 25) != 0;
+        flags = frame.getByte(offset + 25);
         appliedIndex = frame.getLong(offset + 26, LITTLE_ENDIAN);
         readVoters(frame, offset + Frames.STATUS_HEADER_BYTES, (length - Frames.STATUS_HEADER_BYTES) / Integer.BYTES);
         abreast = lastSequence >= wantedAtLastStatus - 1;

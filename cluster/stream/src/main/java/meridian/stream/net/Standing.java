@@ -4,7 +4,7 @@ import java.util.List;
 
 /** What a server's word is worth. Asked on the server's thread. */
 public interface Standing {
-    /** That of a relay, which has no vote. */
+    /** That of one who has no vote. */
     Standing NONE = new Fixed(List.of(), 0, false);
 
     /** The IDs, ascending, of the sequencers that vote as of {@link #appliedIndex}. Empty if this node cannot say. */
@@ -14,6 +14,11 @@ public interface Standing {
     long appliedIndex();
 
     boolean leads();
+
+    /** Of a relay: whether a majority of sequencers has vouched for its stream since its start. Its disk may be of another history. */
+    default boolean isVouchedFor() {
+        return false;
+    }
 
     record Fixed(List<Integer> voters, long appliedIndex, boolean leads) implements Standing {}
 }

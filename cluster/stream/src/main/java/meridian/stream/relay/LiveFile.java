@@ -30,6 +30,7 @@ final class LiveFile {
     private static final String POINTER = "live.path";
     private static final long FORMAT = 0x3156_494C_524DL; // "MRLIV1"
 
+    private static final int VOUCHED_FOR = 8;
     private static final int HEARTBEAT = 64;
     private static final int UPSTREAM_HEAD = 72;
     private static final int ATTESTATIONS = 128;
@@ -170,6 +171,16 @@ final class LiveFile {
     void beat(long upstreamHead) {
         header.putLongRelease(UPSTREAM_HEAD, upstreamHead);
         header.putLongRelease(HEARTBEAT, header.getLong(HEARTBEAT) + 1);
+    }
+
+    void vouch() {
+        if (!isVouchedFor()) {
+            header.putLongRelease(VOUCHED_FOR, 1);
+        }
+    }
+
+    boolean isVouchedFor() {
+        return header.getLongVolatile(VOUCHED_FOR) != 0;
     }
 
     long heartbeat() {

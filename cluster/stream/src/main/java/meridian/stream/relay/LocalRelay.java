@@ -52,16 +52,20 @@ public final class LocalRelay implements AutoCloseable {
     }
 
     public boolean readRecent(long sequence, Block into) {
-        if (sequence > lastSequence() || !live.ring().read(sequence, into)) {
+        if (!holds(sequence) || !live.ring().read(sequence, into)) {
             return false;
         }
         files.close();
         return true;
     }
 
+    private boolean holds(long sequence) {
+        return live != null && sequence <= live.ring().lastSequence();
+    }
+
     /** From the files. The relay is told if they fail to give what it claims to have. */
     public boolean readOld(long sequence, Block into, long nowNanos) {
-        if (sequence > lastSequence() || sequence < oldestSequence() || nowNanos - filesDueNanos < 0) {
+        if (!holds(sequence) || sequence < live.ring().oldestSequence() || nowNanos - filesDueNanos < 0) {
             return false;
         }
         // The block may have arrived since the caller looked. A search of the files for it would take milliseconds.
@@ -74,8 +78,8 @@ public final class LocalRelay implements AutoCloseable {
     }
 
     /**
-     * The relay may have come back on an old disk too, so its word counts only once it has added a block: a majority of
-     * sequencers has then vouched for all that it holds. Time never goes back within a history, so it settles what lies beyond
+     * A relay may have died before histories parted, so its word counts only once it has been seen to add a block that
+     * the sequencers vouch for. Time never goes back within a history, so it settles what lies beyond
      * the relay's last record.
      */
     public Verdict judge(long sequence, long digest, long timeNanos, Block block, long nowNanos) {
@@ -103,13 +107,18 @@ public final class LocalRelay implements AutoCloseable {
         return live == null ? 0 : Attestations.poll(attestations, handler);
     }
 
-    /** 0 if the relay has nothing, or cannot be found. */
+    /** 0 if the relay has nothing, cannot be found, or has only what it found on its disk, which may be of another history. */
     public long lastSequence() {
-        return live == null ? 0 : live.ring().lastSequence();
+        return isVouchedFor() ? live.ring().lastSequence() : 0;
     }
 
     public long oldestSequence() {
-        return live == null ? 1 : live.ring().oldestSequence();
+        return isVouchedFor() ? live.ring().oldestSequence() : 1;
+    }
+
+    /** See {@link meridian.stream.net.Standing#isVouchedFor}. */
+    public boolean isVouchedFor() {
+        return live != null && live.isVouchedFor();
     }
 
     /** Beyond the last if the relay is itself catching up. */

@@ -9,7 +9,6 @@ import meridian.platform.memory.HeapKeeper;
 import meridian.platform.net.Network;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Source;
-import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
 
 /** Brings the vouched-for stream and the witnesses' attestations to one machine, and passes the stream on. */
@@ -30,7 +29,7 @@ public final class Relay implements Duty {
             shared = new SharedMemory(node);
             log = StreamLog.open(node, shared.ring());
             upstream = new Upstream(node, network, log);
-            server = new StreamServer(node, network, log, Standing.NONE, shared);
+            server = new StreamServer(node, network, log, upstream, shared);
             shared.publish();
         } catch (IOException e) {
             throw new UncheckedIOException(
@@ -52,6 +51,9 @@ public final class Relay implements Duty {
     public int doWork(long nowNanos) {
         heapKeeper.poll(nowNanos, 0);
         int work = upstream.pull(nowNanos);
+        if (upstream.isVouchedFor()) {
+            shared.vouch();
+        }
         work += server.doWork(nowNanos);
         upstream.plan(nowNanos);
         shared.beat(upstream.head(), log, nowNanos);

@@ -17,6 +17,7 @@ public final class ScratchRelay implements AutoCloseable {
         live = LiveFile.create(directory, BlockRing.bytesFor(Long.MAX_VALUE));
         live.ring().oldestSequence(1);
         attestations = Attestations.writer(live);
+        live.vouch();
         live.publish(directory);
     }
 

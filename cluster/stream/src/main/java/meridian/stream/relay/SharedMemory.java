@@ -47,6 +47,11 @@ final class SharedMemory implements AttestationHandler {
         attestations.onAttestation(witnessId, sequence, chain);
     }
 
+    /** Only from now on do replicas read the stream here. Call it in every cycle, since the memory may be made again. */
+    void vouch() {
+        live.vouch();
+    }
+
     /** Call it in every cycle. */
     void beat(long upstreamHead, StreamLog log, long nowNanos) {
         live.beat(upstreamHead);

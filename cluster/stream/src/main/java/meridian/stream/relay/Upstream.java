@@ -1,5 +1,6 @@
 package meridian.stream.relay;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -11,12 +12,13 @@ import meridian.stream.block.Block;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Feeder;
 import meridian.stream.net.Source;
+import meridian.stream.net.Standing;
 
 /**
  * Fills a relay's log. A block is taken on the word of a majority of sequencers, or of one relay, which had such a
  * word. Hearing a block twice does no harm, so a second way in is simply opened beside one that seems stuck.
  */
-final class Upstream implements AutoCloseable {
+final class Upstream implements Standing, AutoCloseable {
     private static final int BYTES_PER_CYCLE = 256 << 10;
     private static final long PLAN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long ROOT_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -47,6 +49,7 @@ final class Upstream implements AutoCloseable {
     /** When there was last a reason for having no new block, other than a missing majority. */
     private long excusedNanos;
 
+    private boolean vouchedFor;
     private volatile long head;
     private volatile String noMajority;
 
@@ -103,6 +106,7 @@ final class Upstream implements AutoCloseable {
             return null;
         }
         if (block != null) {
+            vouchedFor = true;
             return block;
         }
         block = relays.blockAt(nextSequence, nowNanos);
@@ -111,6 +115,7 @@ final class Upstream implements AutoCloseable {
             relays.distrust(nowNanos);
             return null;
         }
+        vouchedFor |= block != null && relays.sourceIsVouchedFor();
         return block;
     }
 
@@ -189,6 +194,27 @@ final class Upstream implements AutoCloseable {
             // Subscriptions to the lost number have ended; fresh ones start at the new.
             close();
         }
+    }
+
+    /** Having added a block is not enough: two relays whose disks are of one other history fill each other up. */
+    @Override
+    public boolean isVouchedFor() {
+        return vouchedFor;
+    }
+
+    @Override
+    public List<Integer> voters() {
+        return List.of();
+    }
+
+    @Override
+    public long appliedIndex() {
+        return 0;
+    }
+
+    @Override
+    public boolean leads() {
+        return false;
     }
 
     /** The newest number that somebody upstream is known to have; 0 while nobody answers. Any thread may ask. */

@@ -14,6 +14,7 @@ import meridian.stream.Disks;
 import meridian.stream.History;
 import meridian.stream.RelayTail;
 import meridian.stream.StreamCluster;
+import meridian.stream.Verdict;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
@@ -247,6 +248,35 @@ class RelayFaultTest {
             cluster.await("relay-2 halts", cluster.node("relay-2").haltReason()::isDone);
             cluster.awaitReplica();
             assertThat(cluster.events("matching-1")).contains("stream_forked");
+        }
+    }
+
+    /** One has more of it than the other, which therefore adds blocks. The sequencers have yet to come so far. */
+    @Test
+    void twoRelaysWithAnotherClustersDisksDoNotVouchForEachOther() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.stop("relay-1", "relay-2");
+            for (int number = 1; number <= 2; number++) {
+                IoUtil.delete(cluster.config("relay-" + number).directory().toFile(), false);
+                try (var node = LiveNode.embedded(cluster.node("matching-1").cluster(), "relay-" + number);
+                        StreamLog foreign = StreamLog.open(node)) {
+                    foreign.append(History.block(1, Block.INITIAL_DIGEST, 0, 1));
+                    History.extend(foreign, 1_000 * number, 0);
+                }
+            }
+            cluster.start("relay-1");
+            cluster.expectReplicaStaysAt(0);
+            cluster.start("relay-2");
+            cluster.await("relay-1 is filled up", () -> cluster.number("relay-1", "sequence") == 2_000);
+
+            cluster.expectReplicaStaysAt(0);
+            assertThat(((RelayTail) cluster.tail()).judge(1_500, 0, 0)).isEqualTo(Verdict.NOT_YET);
+
+            cluster.stop("relay-1", "relay-2");
+            IoUtil.delete(cluster.config("relay-1").directory().toFile(), false);
+            cluster.start("relay-1");
+            cluster.commit(3_000);
+            cluster.awaitReplica();
         }
     }
 
