@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import meridian.platform.config.FreePorts;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,7 @@ class PacketSumsTest {
         try (ServerSocket port = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             assertThat(heardByAClient(port, TWO_SPANS.getBytes(ISO_8859_1)))
                     .containsExactly("open", "700", "800", "900", "close");
-            for (int bit = ANNOUNCEMENT.length() * Byte.SIZE; bit < TWO_SPANS.length() * Byte.SIZE; bit++) {
+            for (int bit = 0; bit < TWO_SPANS.length() * Byte.SIZE; bit++) {
                 assertOnlySoundSpans(heardByAClient(port, flipped(bit)));
             }
         }
@@ -64,7 +65,7 @@ class PacketSumsTest {
     void norTheFrontEnd() throws IOException {
         assertThat(heardByTheServer(TWO_SPANS.getBytes(ISO_8859_1)))
                 .containsExactly("open", "700", "800", "900", "close");
-        for (int bit = ANNOUNCEMENT.length() * Byte.SIZE; bit < TWO_SPANS.length() * Byte.SIZE; bit++) {
+        for (int bit = 0; bit < TWO_SPANS.length() * Byte.SIZE; bit++) {
             assertOnlySoundSpans(heardByTheServer(flipped(bit)));
         }
     }
@@ -98,6 +99,25 @@ class PacketSumsTest {
 
         pollUntil(() -> wire.heard.contains("close"));
         assertThat(String.join("", wire.heard)).isEqualTo("open" + ANNOUNCEMENT + summed(packet("700")) + "close");
+    }
+
+    /** Otherwise a narrow link would seem silent for as long as a snapshot takes. */
+    @Test
+    void packetsThatAreSentTogetherStillHaveASumForEachKilobyte() {
+        Recorder wire = new Recorder();
+        network.connect(address, Wire.RAW, wire);
+        pollUntil(() -> wire.link != null);
+        wire.say(ANNOUNCEMENT + summed(packet("login")));
+        pollUntil(() -> server.heard.contains("login"));
+        String kilobyte = packet("x".repeat(62)).repeat(16);
+
+        byte[] packets = ("skipped" + kilobyte.repeat(3) + packet("last")).getBytes(ISO_8859_1);
+        server.link.sendPackets(new UnsafeBuffer(packets), 7, packets.length - 7);
+        server.link.close();
+
+        pollUntil(() -> wire.heard.contains("close"));
+        assertThat(String.join("", wire.heard))
+                .isEqualTo("open" + ANNOUNCEMENT + summed(kilobyte).repeat(3) + summed(packet("last")) + "close");
     }
 
     @Test

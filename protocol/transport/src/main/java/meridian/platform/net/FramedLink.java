@@ -40,6 +40,8 @@ abstract class FramedLink implements Link {
     /** Null unless it does, and this side has dialled or the other has begun. */
     private PacketSums sums;
 
+    private boolean hasReadAFrame;
+
     private ByteBuf unread;
     private boolean unreadIsLent;
     private ByteBuf batch;
@@ -119,8 +121,13 @@ abstract class FramedLink implements Link {
 
     @Override
     public final void sendPackets(DirectBuffer packets, int offset, int length) {
-        if (makeRoom(length)) {
-            append(batch.writerIndex(), packets, offset, length);
+        for (int at = offset, end = offset + length; at < end; ) {
+            int bytes = sums == null ? end - at : PacketSums.spanOf(packets, at, end - at);
+            if (!makeRoom(bytes)) {
+                return;
+            }
+            append(batch.writerIndex(), packets, at, bytes);
+            at += bytes;
         }
     }
 
@@ -441,7 +448,9 @@ abstract class FramedLink implements Link {
         DirectBuffer view = network.buffers().incomingView();
         while (isOpen() && !paused && unread.isReadable(Math.max(prefixBytes, 1))) {
             int length = Framing.peekLength(wire, unread);
-            if (!Framing.allows(wire, length)
+            if (needsSums && !hasReadAFrame && PacketSums.beginsWithDamagedAnnouncement(unread)) {
+                close("bytes were damaged on the way");
+            } else if (!Framing.allows(wire, length)
                     || (accepted && wire == Wire.SOUP && length > LARGEST_CLIENT_PACKET_BYTES)) {
                 end("the peer announced a frame of " + Integer.toUnsignedString(length) + " bytes");
                 closedLocally = true;
@@ -449,11 +458,13 @@ abstract class FramedLink implements Link {
                 break;
             } else if (needsSums && PacketSums.isSumAt(unread, unread.readerIndex())) {
                 unread.skipBytes(PacketSums.BYTES);
+                hasReadAFrame = true;
                 sums = sums == null ? new PacketSums(network.buffers().checksum(), true) : sums;
                 sums.onSumRead();
             } else {
                 Framing.expose(unread, unread.readerIndex(), prefixBytes + length, view);
                 unread.skipBytes(prefixBytes + length);
+                hasReadAFrame = true;
                 handler.onFrame(this, view, prefixBytes, length);
             }
         }

@@ -2,7 +2,10 @@ package meridian.platform.net;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
 
 /**
  * The checksum that SoupBinTCP lacks, for one link without TLS. A <em>sum</em> is a debug packet with the CRC of all bytes since the last
@@ -21,7 +24,11 @@ final class PacketSums {
     private static final int SPAN_BYTES = 1_024;
 
     private static final int MOST_UNCHECKED_FROM_CLIENT = 4_096;
-    private static final int MOST_UNCHECKED_FROM_SERVER = 16 << 20;
+    private static final int MOST_UNCHECKED_FROM_SERVER = 128 << 10;
+
+    private static final byte[] ANNOUNCEMENT = "\0\r+sum=00000000".getBytes(StandardCharsets.US_ASCII);
+    /** Whatever else a connection may begin with differs from an announcement in many more. */
+    private static final int MOST_FLIPPED_BITS = 4;
 
     private final CRC32C checksum;
     private final int mostUnchecked;
@@ -46,6 +53,24 @@ final class PacketSums {
         return bytes.getUnsignedShort(index) == BYTES - Short.BYTES
                 && bytes.getByte(index + Short.BYTES) == DEBUG
                 && bytes.getInt(index + Short.BYTES + 1) == LABEL;
+    }
+
+    /** For a connection's first bytes. No sum covers the announcement, and unless it is recognised none would cover what follows. */
+    static boolean beginsWithDamagedAnnouncement(ByteBuf unread) {
+        int flipped = 0;
+        for (int at = 0; at < BYTES && unread.isReadable(BYTES); at++) {
+            flipped += Integer.bitCount((unread.getByte(unread.readerIndex() + at) ^ ANNOUNCEMENT[at]) & 0xFF);
+        }
+        return flipped > 0 && flipped <= MOST_FLIPPED_BITS;
+    }
+
+    /** How many bytes of these whole packets may go before the next sum. */
+    static int spanOf(DirectBuffer packets, int offset, int length) {
+        int span = 0;
+        while (span < Math.min(length, SPAN_BYTES)) {
+            span += Short.BYTES + Short.toUnsignedInt(packets.getShort(offset + span, ByteOrder.BIG_ENDIAN));
+        }
+        return Math.min(span, length);
     }
 
     /** Call it before each packet is added to the batch. */
