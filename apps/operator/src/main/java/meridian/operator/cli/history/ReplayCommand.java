@@ -61,6 +61,9 @@ public final class ReplayCommand extends ClusterCommand {
         Transcript transcript = new Transcript(out());
         RecordHandler shown = actions ? transcript::onRecordIfAction : transcript;
         if (files != null) {
+            if (outputs || orderId != null || states != null) {
+                throw new OperatorException("--files shows only the records, so not with --outputs, --order or --diff");
+            }
             SegmentReader.replay(files, from == null ? 1 : from, to == null ? Long.MAX_VALUE : to, shown);
             return 0;
         }
