@@ -1,0 +1,171 @@
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Margin on the perpetuals, by docs/rules.md, sections 7 and 8. Marks come from the feeds, open orders from traders' own responses, and positions
+ * from the ledger. It judges new orders, liquidations and answers, until the first funding. It does not predict matching, or how much is liquidated.
+ */
+final class Margins {
+    private static final int BUY = 1, GOOD_TILL_CANCEL = 1, POST_ONLY = 4, INSUFFICIENT_MARGIN = 18, FOR_A_LIQUIDATION = 9;
+    private static final long[] NO_POSITION = new long[2];
+
+    private record Event(int session, byte[] message) {
+        long sequence() { return Bytes.i64(message, 0); }
+    }
+
+    private record Order(int book, int side, long price, long total, long open, long reservedMark) {
+        long hold() { return Math.abs(price - reservedMark) * open * Market.MULTIPLIER + price * open * Market.MULTIPLIER * Market.TAKER_BPS / 10_000; }
+    }
+
+    private static final class Account {
+        /** By session and order reference. */
+        final Map<List<Long>, Order> orders = new HashMap<>();
+        /** By book and side. */
+        final long[][] open = new long[2][3];
+        long distressedSince, lastTraded;
+    }
+
+    private final Checker checker;
+    private final Market market;
+    private final Ledger ledger;
+    private final Map<Integer, Account> accounts = new HashMap<>();
+    private final List<Event> events = new ArrayList<>();
+    private final long[] marks = {Market.MID, Market.MID};
+    private int applied;
+
+    Margins(Checker checker, Ledger ledger) {
+        this.checker = checker;
+        this.ledger = ledger;
+        market = checker.market;
+        for (int session = Market.FIRST_TRADER + market.spotSessions; session < market.endOfSessions(); session++) {
+            accounts.computeIfAbsent(Market.account(session), id -> new Account());
+            Tape.Numbered history = checker.sessions.all[session].history;
+            for (int number = 1; number <= history.last; number++) events.add(new Event(session, checker.tape.bytes(history.get(number))));
+        }
+        for (int book = market.spotBooks + 1; book <= market.books(); book++)
+            for (int number = 1; number <= checker.feeds.histories[book].last; number++) {
+                byte[] message = checker.tape.bytes(checker.feeds.histories[book].get(number));
+                if (Bytes.template(message) == Bytes.UPDATE) events.add(new Event(0, message));
+            }
+        events.sort(Comparator.comparingLong(Event::sequence));
+    }
+
+    long mark(int book) { return marks[place(book)]; }
+    private int place(int book) { return book - market.spotBooks - 1; }
+    private Account of(int session) { return accounts.get(Market.account(session)); }
+
+    /** The ledger must stand just before that record, since all that the record does is judged by the figures before it. */
+    void onRecord(long sequence) {
+        int first = applied;
+        while (applied < events.size() && events.get(applied).sequence() <= sequence) applied++;
+        List<Event> record = events.subList(first, applied);
+        for (Event event : record) if (Bytes.template(event.message) == Bytes.FILLED && Bytes.i64(event.message, 24) != 0) of(event.session).lastTraded = sequence;
+        if (ledger.isExactAt(sequence)) record.forEach(this::judge);
+        record.forEach(this::apply);
+    }
+
+    private void judge(Event event) {
+        byte[] message = event.message;
+        switch (Bytes.template(message)) {
+            case Bytes.UPDATE -> accounts.forEach((id, account) -> watch(id, account, Bytes.i64(message, 8)));
+            case Bytes.ACCEPTED -> judgeOrder(event, true);
+            case Bytes.REJECTED -> { if (Bytes.u8(message, 24) == INSUFFICIENT_MARGIN) judgeOrder(event, false); }
+            case Bytes.LIQUIDATED -> { if (Bytes.i64(message, 26) != 0) judgeLiquidation(event); }
+            case Bytes.CANCELLED -> { if (Bytes.u8(message, 40) == FOR_A_LIQUIDATION) judgeLiquidation(event); }
+            default -> { }
+        }
+    }
+
+    /** An account that stays below maintenance must be liquidated again and again. The limit is that of Queries, which sees only a sample. */
+    private void watch(int id, Account account, long now) {
+        long since = account.distressedSince;
+        if (equity(id) >= required(id, false)) account.distressedSince = 0;
+        else if (since == 0) account.distressedSince = now;
+        else if (checker.timing.counted(since, now, true) > 2 * Timing.LIMIT && !checker.timing.touches("deaf", since, now)) {
+            checker.findings.broken("not-liquidated", () -> "by its fills, account " + id + " was below maintenance for " + (now - since) / Bytes.MS + " ms, from " + checker.timing.where(since));
+            account.distressedSince = now;
+        }
+    }
+
+    /** In a roll call, an account can lose its health as the maker of an earlier liquidation in the same record. */
+    private void judgeLiquidation(Event event) {
+        of(event.session).distressedSince = 0;
+        if (of(event.session).lastTraded != event.sequence() && equity(event.session) >= required(event.session, false)) report("healthy-liquidated", event);
+    }
+
+    private void judgeOrder(Event event, boolean accepted) {
+        int id = event.session;
+        byte[] request = checker.tape.bytes(checker.sessions.all[id].contents.get(Bytes.i64(event.message, 16)));
+        if (Bytes.template(request) != Bytes.NEW) return;
+        Order order = order(Bytes.i16(request, 16), Bytes.u8(request, 18), Bytes.i64(request, 23), Bytes.i64(request, 31), Bytes.i64(request, 31));
+        long[] open = of(id).open[place(order.book)];
+        long size = position(id, order.book)[0], opposite = Math.max(0, order.side == BUY ? -size : size), counted = open[order.side] + order.open <= opposite ? 0 : order.open;
+        open[order.side] += counted;
+        boolean covered = equity(id) - order.hold() >= required(id, true);
+        open[order.side] -= counted;
+        boolean mayRest = Bytes.u8(request, 20) == GOOD_TILL_CANCEL || Bytes.u8(request, 20) == POST_ONLY;
+        boolean mayClose = counted == 0 && order.hold() <= margin(order.book, order.open, Market.MAINTENANCE_BPS) && equity(id) - (mayRest ? order.hold() : 0) >= required(id, false);
+        checker.findings.count(accepted ? "orders with enough margin" : "orders without", 1);
+        // Cover does not help a closing order while an index is not trusted, which is not followed here.
+        if (accepted ? !covered && !mayClose : mayClose || covered && counted != 0) report("wrong-margin", event);
+    }
+
+    private void report(String check, Event event) {
+        checker.findings.broken(check, () -> "session " + event.session + " had an equity of " + equity(event.session) + " and margins of " + required(event.session, true) + " and "
+                + required(event.session, false) + ", " + checker.timing.where(Bytes.i64(event.message, 8)) + ": " + Findings.hex(event.message));
+    }
+
+    private void apply(Event event) {
+        byte[] message = event.message;
+        int template = Bytes.template(message);
+        if (template == Bytes.UPDATE) marks[place(Bytes.i16(message, 16))] = Bytes.i64(message, 36);
+        if (template == Bytes.ACCEPTED)
+            put(event.session, Bytes.i64(message, 16), order(Bytes.i16(message, 24), Bytes.u8(message, 26), Bytes.i64(message, 27), Bytes.i64(message, 35), Bytes.i64(message, 35)));
+        if (template != Bytes.FILLED && template != Bytes.CANCELLED && template != Bytes.REPLACED) return;
+        long ref = Bytes.i64(message, 24);
+        Order old = of(event.session).orders.get(List.of((long) event.session, ref));
+        if (old == null) {
+            if (ref != 0) report("wrong-margin", event);
+        } else if (template != Bytes.REPLACED) put(event.session, ref, new Order(old.book, old.side, old.price, old.total, template == Bytes.FILLED ? Bytes.i64(message, 60) : 0, old.reservedMark));
+        else if (Bytes.i64(message, 32) == old.price && Bytes.i64(message, 40) < old.total)
+            put(event.session, ref, new Order(old.book, old.side, old.price, Bytes.i64(message, 40), Bytes.i64(message, 48), old.reservedMark));
+        else put(event.session, ref, order(old.book, old.side, Bytes.i64(message, 32), Bytes.i64(message, 40), Bytes.i64(message, 48)));
+    }
+
+    private Order order(int book, int side, long price, long total, long open) {
+        return new Order(book, side, price, total, open, side == BUY ? Math.min(price, mark(book)) : Math.max(price, mark(book)));
+    }
+
+    private void put(int session, long ref, Order order) {
+        Account account = of(session);
+        Order old = order.open == 0 ? account.orders.remove(List.of((long) session, ref)) : account.orders.put(List.of((long) session, ref), order);
+        account.open[place(order.book)][order.side] += order.open - (old == null ? 0 : old.open);
+        ledger.of(session).holds[Market.MARGIN] += order.hold() - (old == null ? 0 : old.hold());
+    }
+
+    private long[] position(int id, int book) { return ledger.of(id).positions.getOrDefault(book, NO_POSITION); }
+    private long margin(int book, long quantity, long rate) { return -Math.floorDiv(-mark(book) * quantity * Market.MULTIPLIER * rate, 10_000); }
+    int openOrders(int id) { return of(id).orders.size(); }
+    long free(int id) { return Math.min(ledger.of(id).free(Market.MARGIN), equity(id) - required(id, true)); }
+
+    long equity(int id) {
+        long equity = ledger.of(id).free(Market.MARGIN);
+        for (int book = market.spotBooks + 1; book <= market.books(); book++) equity += mark(book) * position(id, book)[0] * Market.MULTIPLIER - position(id, book)[1];
+        return equity;
+    }
+
+    /** The initial margin, or else the maintenance margin. */
+    long required(int id, boolean initial) {
+        long sum = 0;
+        for (int book = market.spotBooks + 1; book <= market.books(); book++) {
+            long size = position(id, book)[0];
+            long[] open = of(id).open[place(book)];
+            long exposure = Math.max(open[BUY] + Math.max(size, 0), open[3 - BUY] + Math.max(-size, 0)), tier = Math.min(18, (exposure - 1) / Market.TIER);
+            sum += margin(book, exposure, (initial ? Market.INITIAL_BPS : Market.MAINTENANCE_BPS) * (2 + tier) / 2);
+        }
+        return sum;
+    }
+}

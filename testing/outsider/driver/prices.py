@@ -1,0 +1,42 @@
+"""The third of three price feeds goes wrong while the index falls and nodes fail. These acts need price_feeds=3."""
+
+from acts import act
+from operations import fall
+
+
+def fall_with_a_feed(trial, how, fault):
+    trial.tell(f"feed {how}")
+    fall(trial, fault)
+    trial.tell("feed any")
+
+
+@act("price-feeds")
+def feed_halves_through_an_outage(trial, cluster, network):
+    trial.tell("feed halved")
+    trial.hold(2)
+    for seconds in 2.5, 5:
+        with trial.outage():
+            cluster.pause(cluster.followers())
+            trial.hold(seconds)
+        trial.hold(4)
+    trial.tell("feed any")
+
+
+@act("price-feeds")
+def feed_sticks_as_the_leader_dies(trial, cluster, network):
+    fall_with_a_feed(trial, "stuck", lambda: cluster.kill([cluster.leader()]))
+
+
+@act("price-feeds")
+def feed_runs_ahead_as_a_front_end_dies(trial, cluster, network):
+    fall_with_a_feed(trial, "ahead", lambda: cluster.kill([cluster.busiest_front_end()]))
+
+
+@act("price-feeds")
+def feed_is_late_as_the_leader_pauses(trial, cluster, network):
+    fall_with_a_feed(trial, "late", lambda: cluster.pause([cluster.leader()]))
+
+
+@act("price-feeds")
+def feed_dies_with_a_risk_replica(trial, cluster, network):
+    fall_with_a_feed(trial, "dead", lambda: cluster.kill([cluster.nodes["risk-a"]]))
