@@ -2,19 +2,20 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Three price feeds, of which the first two are sound. This holds the index to what docs/solvency.md promises of them, and does not repeat the
- * rules of the vote: the third cannot take the index more than a step from both others, nor keep them from moving it.
+ * Three price feeds, of which the first two are sound. This holds the index to what docs/solvency.md says that three feeds guarantee, and does not
+ * repeat the rules of the vote: the index goes no further than a sound feed has gone, and the third cannot keep it from lying between them.
  */
 final class Votes implements Prices {
-    private static final long OPINION = 3 * Bytes.SECOND, WAIT_FOR_OTHERS = 6 * Bytes.SECOND;
+    private static final long PERIOD = 3 * Bytes.SECOND, WAIT = 6 * Bytes.SECOND;
 
-    private record Word(long price, long observed) { }
+    private record Word(long price, long observed, long arrived) { }
 
     private static final class Index {
         /** The last words of the sound feeds. */
-        final Map<Integer, Word> words = new HashMap<>();
-        long price = Market.MID, observed, newest, lastWord, alone;
-        boolean agreed;
+        Word earlier, later;
+        int laterSession;
+        /** The third feed has spoken alone for no longer than `alone`. */
+        long price = Market.MID, newest, lastArrival, alone;
     }
 
     private final Checker checker;
@@ -30,29 +31,27 @@ final class Votes implements Prices {
     public void onPrice(int session, byte[] request, byte[] outcome) {
         int book = Bytes.i16(request, 8);
         Index index = indexes.computeIfAbsent(book, key -> new Index());
-        long price = Bytes.i64(request, 10), observed = Bytes.i64(request, 18), now = Bytes.i64(outcome, 8), mark = margins.mark(book);
-        int reason = Bytes.template(outcome) == Bytes.REJECTED ? Bytes.u8(outcome, 24) : 0;
+        long price = Bytes.i64(request, 10), observed = Bytes.i64(request, 18), now = Bytes.i64(outcome, 8), mark = margins.mark(book), before = index.price;
+        boolean refused = Bytes.template(outcome) == Bytes.REJECTED, stale = refused && Bytes.u8(outcome, 24) == STALE;
         boolean tooOld = Math.abs(now - observed) > TIMEOUT, sound = session != Market.THIRD_FEED;
-        if (tooOld ? reason != STALE : reason == STALE && observed >= index.newest - Bytes.SECOND) report("stale-price", request, outcome, mark);
-        boolean seconded = index.words.entrySet().stream()
-                .anyMatch(other -> other.getKey() != session && now - other.getValue().observed <= OPINION && Prices.follows(price, other.getValue().price));
-        if (observed - now > TIMEOUT) {
-            index.words.computeIfPresent(session, (key, word) -> new Word(word.price, 0));
-            index.agreed &= seconded;
-        } else if (!tooOld) {
-            if (sound) index.words.put(session, new Word(price, Math.min(observed, now)));
-            index.alone = sound ? 0 : index.alone + Math.min(Bytes.SECOND, now - index.lastWord);
-            index.lastWord = now;
-            index.newest = Math.max(index.newest, Math.min(observed, now));
-            if (reason != STALE) index.agreed = seconded;
-        }
-        if (sound && seconded && reason != STALE && (reason != 0 || mark != price)) report("index-held", request, outcome, mark);
-        boolean supported = mark == index.price || index.words.size() < 2 || index.alone > WAIT_FOR_OTHERS
-                || index.words.values().stream().anyMatch(word -> Prices.follows(mark, word.price) || mark > index.price == word.price > mark);
-        if (!supported) report("wrong-mark", request, outcome, mark);
-        if (!sound && reason != 0) checker.findings.count("prices of the third feed refused", 1);
-        if (reason == 0) index.observed = Math.min(observed, now);
+        if (tooOld ? !stale : stale && observed >= index.newest - Bytes.SECOND) report("stale-price", request, outcome, mark);
+        if (!sound && refused) checker.findings.count("prices of the third feed refused", 1);
+        if (!tooOld) hear(index, session, new Word(price, Math.min(observed, now), now));
         index.price = mark;
+        if (index.earlier == null || index.alone > WAIT) return;
+        long low = Math.min(index.earlier.price, index.later.price), high = Math.max(index.earlier.price, index.later.price);
+        if (mark > Math.max(before, high) || mark < Math.min(before, low)) report("wrong-mark", request, outcome, mark);
+        if (index.later.arrived - index.earlier.arrived <= WAIT && (mark < low || mark > high)) report("index-held", request, outcome, mark);
+    }
+
+    private static void hear(Index index, int session, Word word) {
+        index.alone = session == Market.THIRD_FEED ? index.alone + Math.min(PERIOD, word.arrived - index.lastArrival) : 0;
+        index.lastArrival = word.arrived;
+        index.newest = Math.max(index.newest, word.observed);
+        if (session == Market.THIRD_FEED) return;
+        if (session != index.laterSession) index.earlier = index.later;
+        index.later = word;
+        index.laterSession = session;
     }
 
     private void report(String check, byte[] request, byte[] outcome, long mark) {
@@ -61,7 +60,11 @@ final class Votes implements Prices {
     }
 
     @Override
-    public boolean mayBeUntrusted(long now) {
-        return indexes.size() < checker.market.perpetualBooks || indexes.values().stream().anyMatch(index -> !index.agreed || now - index.observed > TIMEOUT);
+    public boolean mayBeUntrusted(long now) { return indexes.size() < checker.market.perpetualBooks || !indexes.values().stream().allMatch(index -> isTrusted(index, now)); }
+
+    private static boolean isTrusted(Index index, long now) {
+        Word earlier = index.earlier, later = index.later;
+        return earlier != null && now - later.arrived <= PERIOD && now - Math.min(earlier.observed, later.observed) <= TIMEOUT
+                && Prices.follows(earlier.price, later.price) && Prices.follows(later.price, earlier.price);
     }
 }

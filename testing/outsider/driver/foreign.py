@@ -67,7 +67,7 @@ def machine_given_foreign_disks(trial, cluster, network):
 
 @act()
 def two_witnesses_beside_foreign_relays(trial, cluster, network):
-    """They could agree on the other history. The front ends for readers start again too, so they know no better."""
+    """They could agree on the other history. The front ends for readers start again too, so they know no better. In the end the runbook has such witnesses restarted."""
     nodes = [node for letter in "bc" for node in cluster.machine(letter) if node.name.startswith(("relay", "matching"))]
     relays = [node for node in nodes if "relay" in node.roles]
     with trial.outage():
