@@ -14,7 +14,8 @@ A desk that hears only its own machine sees exactly the same whether that machin
 Closing is the lesser harm: it keeps the 2 s when one machine is lost, and errs only when no outcome can be given anyway.
 
 A review found that this holds only for a stock client, and only if the dead machines had no clients of their own. If they had, those arrive at this desk, which they do not when it is the one that is cut off. A desk could take such logins as a sign to stay open.
-That has not been tried. So for most real cases a fix is hard, and not impossible.
+That has not been built, because the sign is not safe. Logins also come to a desk that is cut off from the cluster but not from its clients: from programs that start, and from clients that try each front end in turn.
+It would then keep its stock clients while the rest of the venue trades, and break the 2 s for the loss of one machine to spare a login after the loss of two.
 
 ## Fix
 
