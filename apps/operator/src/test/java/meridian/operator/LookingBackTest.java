@@ -100,14 +100,10 @@ class LookingBackTest {
                                 .statuses(cluster.config().replicas()).stream()
                                         .anyMatch(status -> status.number("certified") <= sequence)));
         for (String holder : List.of("risk-1", "risk-2")) {
-            Files.write(
-                    cluster.config()
-                            .node(holder)
-                            .orElseThrow()
-                            .directory()
-                            .resolve("snapshots")
-                            .resolve(name),
-                    bytes);
+            // A node makes this directory only with its first snapshot.
+            Path snapshots =
+                    cluster.config().node(holder).orElseThrow().directory().resolve("snapshots");
+            Files.write(Files.createDirectories(snapshots).resolve(name), bytes);
         }
 
         assertThat(Shell.succeed(cluster.directory(), "hashes --replay --at " + sequence))
