@@ -130,24 +130,6 @@ class FailoverTest {
     }
 
     @Test
-    void venueTimeGoesOnWhenAMajorityOfTheClocksStepsBack() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
-            cluster.trade(100);
-            for (String member : cluster.names()) {
-                cluster.post(member, "/fault/clock", Map.of("offset_s", "-9"));
-            }
-            long steppedMillis = System.currentTimeMillis();
-            Cluster.pause(2_000);
-            cluster.trade(100);
-
-            List<Long> times = cluster.stopAndCheckStreams();
-
-            assertThat(TimeUnit.NANOSECONDS.toMillis(times.get(times.size() - 1)))
-                    .isGreaterThan(steppedMillis + 1_000);
-        }
-    }
-
-    @Test
     void nothingIsAcknowledgedWithoutAMajority() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             cluster.trade(100);

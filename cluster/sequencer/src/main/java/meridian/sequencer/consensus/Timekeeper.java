@@ -51,7 +51,6 @@ public final class Timekeeper {
                             .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
                             .toArray(),
                     voters.size());
-            venueClock.slowDown(clock.nanoTime());
         }
         announceRefusal();
     }

@@ -7,9 +7,8 @@ import java.util.concurrent.TimeUnit;
  * The time that a leader stamps: its monotonic clock, set by a majority of the members' wall clocks. One wild clock is
  * outvoted; with no majority, time runs on. Every member keeps one, ready to lead.
  *
- * <p>Venue time never goes back, so a wrong step forward cannot be undone. A shared time server can mislead a majority, so a long
- * step is not taken until an operator accepts it. After a short step back it runs slow until the clocks have caught up. If it stood
- * still instead, no price would age and no session's allowance would come back.
+ * <p>Venue time never goes back, so after a wrong step forward it would stand still until the world had caught up. A shared
+ * time server can mislead a majority, so a long step is not taken until an operator accepts it.
  *
  * <p>A clock is given as its <em>offset</em>: its time less this member's monotonic time. Any thread may call.
  */
@@ -18,9 +17,6 @@ public final class VenueClock {
     static final long TOLERANCE_NANOS = 250_000_000;
 
     static final long LONGEST_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    /** While it is ahead of the clocks, venue time loses one part in this many. Front ends take one in fifty for a lag. */
-    private static final long SLOWNESS = 100;
 
     /** When every member has restarted, no monotonic clock has measured the outage. */
     static final long LONGEST_OUTAGE_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -45,8 +41,6 @@ public final class VenueClock {
     private boolean outageNoted;
     private volatile long ownErrorNanos;
     private volatile long refusedStepNanos;
-    private long aheadNanos;
-    private long slowedNanos;
 
     /** The own clock stands in only until there is anything better. */
     public VenueClock(long ownOffsetNanos) {
@@ -93,7 +87,6 @@ public final class VenueClock {
         Arrays.sort(offsets);
         long median = offsets[(offsets.length - 1) / 2];
         int majority = members / 2 + 1;
-        aheadNanos = 0;
         if (agreeing(offsets, ownOffsetNanos) >= majority) {
             stepTo(ownOffsetNanos);
         } else if (agreeing(offsets, median) >= majority) {
@@ -119,19 +112,9 @@ public final class VenueClock {
         boolean credible = basis == Basis.OWN_CLOCK || (-LONGEST_STEP_NANOS <= stepNanos && stepNanos <= longestNanos);
         refusedStepNanos = credible ? 0 : stepNanos;
         if (credible) {
-            aheadNanos = basis == Basis.OWN_CLOCK ? 0 : Math.max(0, -stepNanos);
-            offsetNanos = agreedOffsetNanos + aheadNanos;
+            offsetNanos = agreedOffsetNanos;
             basis = Basis.AGREEMENT;
         }
-    }
-
-    /** Must follow {@link #adjust}, and takes a little of the step back that it has found. */
-    public synchronized void slowDown(long monotonicNanos) {
-        // Time stands still for as long as is taken at once, so a long pause saves little up.
-        long passedNanos = Math.max(0, Math.min(monotonicNanos - slowedNanos, TOLERANCE_NANOS));
-        offsetNanos -= Math.min(aheadNanos, passedNanos / SLOWNESS);
-        aheadNanos = 0;
-        slowedNanos = monotonicNanos;
     }
 
     /** How far a majority of clocks is ahead of venue time, if that is too far to follow; otherwise 0. */

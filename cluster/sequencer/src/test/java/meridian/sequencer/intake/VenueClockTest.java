@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.protocol.soup.OrderEntry;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueClockTest {
     private static final long HOUR = 3_600_000_000_000L;
@@ -55,16 +56,15 @@ class VenueClockTest {
     }
 
     @Test
-    void afterAStepBackTimeRunsSlowUntilTheClocksHaveCaughtUp() {
+    @ExpectedToFail(value = "D28: a short step back is taken at once", withExceptions = AssertionError.class)
+    void timeGoesOnWhenAMajorityOfTheClocksStepsBack() {
         VenueClock clock = agreed();
+        long stampedNanos = clock.timeNanos(0);
         long behind = RIGHT - 9 * SECOND;
 
-        for (long now = SECOND / 10; now <= 1_000 * SECOND; now += SECOND / 10) {
-            clock.adjust(behind, new long[] {behind, RIGHT}, 3);
-            clock.slowDown(now);
+        clock.adjust(behind, new long[] {behind, RIGHT}, 3);
 
-            assertThat(clock.timeNanos(now)).isEqualTo(Math.max(RIGHT + now * 99 / 100, behind + now));
-        }
+        assertThat(clock.timeNanos(SECOND)).isGreaterThan(stampedNanos);
     }
 
     @Test

@@ -103,7 +103,6 @@ public final class SimulatedConsensus implements Duty {
                 .toArray();
         venueClock.adjust(
                 ownClockOffsetNanos(), offsetsNanos, seat.membership().voters().size());
-        venueClock.slowDown(node.clock().nanoTime());
     }
 
     private long ownClockOffsetNanos() {
