@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the rules and a review of the fix for K12, each on real processes.
 
@@ -24,30 +24,36 @@ We wrote down [what is wanted](../../docs/solvency.md#what-three-feeds-guarantee
 
 - **The index goes only as far as two feeds have gone,** and is only as new as the older of the two words. No feed overtakes another.
 - **A word has its vote for 6 s from its arrival,** or 3 s if the book has had only two feeds. The latest word keeps it until the index has caught up, so feeds may be as slow as they like.
-- **A feed is believed alone** after it has spoken alone for that long. The count starts again if the sequence has stood still, or if the feed has paused for longer than is its habit.
+- **One feed of three is never believed alone.** Only an operator can say that the others are gone, by disabling their sessions.
 
-Counting by the venue's ticks alone would not do, since they go on while the front ends are down. Nor would counting by the feed's own prices alone, since a slow feed looks like one outage after another.
+Our first version still believed a feed that had spoken alone for 6 s, counted afresh after any sign of an outage. A tester twice had a wrong feed empty the fund all the same, with stock clients. While two witnesses were paused, the sequence
+went on but the front end stopped reading the busier, sound feeds. And after 50 s without a quorum, their backlogs took longer to clear than the wrong feed's. Each further sign would have had another hole:
+the core is a function of the sequence, and a wrong feed beside two that cannot be heard writes the same records as a sound one that has outlived them. A rule must believe both or neither, and we chose neither.
+
+The last of two feeds is still believed after 3 s, since two [cannot protect the fund](K12-a-wild-price-was-believed.md) anyway. That count starts again if the sequence has stood still, or the feed has paused for longer than is its habit.
 
 A price from the future discredits its own feed's last word, and ends the index only if no other feed has an opinion. If all clocks are ahead, as after an outage that the venue could not measure, the last of them still does.
 
 ## Test
 
-`FeedGuaranteesTest` draws periods, lateness, clocks, outages, deaths and seven ways of being wrong, and checks the guarantees after every record of a real core. Both its cases fail under the old rule.
-It passes 60,000 seeds, of which the build runs 300. Seed 6,304 showed a hole in our first draft, which is `BrokenFeedTest.norByAgreeingWithAWordFromBeforeIt`.
+`FeedGuaranteesTest` draws periods, lateness, clocks, outages, silences of up to 90 s, deaths and seven ways of being wrong, and checks the guarantees after every record of a real core. Both its cases fail under the old rule.
+It passes 20,000 seeds, of which the build runs 300. It showed a hole in our first draft, which is `BrokenFeedTest.norByAgreeingWithAWordFromBeforeIt`.
 
 The search for theft now plays each siege with three feeds too, one of them the thieves'. Under the old rule all 24 of the build's sieges then robbed the fund.
 
-The three cases of `BrokenFeedTest` that were expected to fail pass. That of the slow survivor let its time pass with no record at all, which is an outage. It now has a running venue's ticks, and fails with those under the old rule.
+Two of the three cases of `BrokenFeedTest` that were expected to fail pass. That of the slow survivor passes with the operator's step, and is still expected to fail without. It let its time pass with no record at all, which is an outage, and now has a running venue's ticks.
 Two tests that pinned a wrong feed's move of one step now ask for none.
 
-On real processes, none of the scenes with late feeds, feeds that take turns, outages or a slow survivor cost the fund anything. The mark stood still for that survivor for 11.3 s.
+On real processes, none of the scenes with late feeds, feeds that take turns or outages cost the fund anything.
 
 ## Cost
 
 The rules change in both versions, so the histories were recorded again, and data and snapshots have format 5.
 
-The index is as late as the second quickest feed, where it used to follow the quickest. While the last feed waits to be believed, the index stands still, where it used to go on for a step.
-So if two prompt feeds of three die together in a fall of 0.5% a second, it stands for 6.3 s instead of 1.6 s, and the move meanwhile counts as one. In a fall of 1% a second that is more than the default maintenance margin.
-That step was also what a wrong feed could move the mark by at any time, and no rule can give it to the one without the other.
+The index is as late as the second quickest feed, where it used to follow the quickest. While the last of two waits to be believed, it stands still, where it used to go on for a step. After an outage it grows older until a second feed is back,
+so a short timeout can run out. An operator's price lasts only until two feeds have spoken. A feed that is retired must have its session disabled, or it still counts among a book's three.
 
-During that wait, and after an outage until a second feed is back, the index grows older, so a short timeout can run out. An operator's price lasts only until two feeds have spoken.
+## Still open
+
+When two price feeds of three have stopped, the index and liquidation stand still until one returns or an operator disables their sessions, and the whole move meanwhile counts as one, so the fund can lose.
+No rule can tell that from a wrong feed beside two that cannot be heard: `BrokenFeedTest.aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.

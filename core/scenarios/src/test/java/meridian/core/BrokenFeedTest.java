@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
 import meridian.core.fixture.Crowd;
 import meridian.core.fixture.RiskReplicas;
 import meridian.core.fixture.Sender;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
@@ -190,10 +191,15 @@ class BrokenFeedTest {
     }
 
     @Test
+    @ExpectedToFail(value = "M12: two dead feeds of three need an operator", withExceptions = AssertionError.class)
     void aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds() {
         price(BROKEN, 100);
         price(ALSO_SOUND, 100);
 
+        aSlowFeedFalls();
+    }
+
+    private void aSlowFeedFalls() {
         for (int turn = 0; turn < 5; turn++) {
             price(SOUND, 100 - 2 * turn);
             tickFor(29);
@@ -202,12 +208,43 @@ class BrokenFeedTest {
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 92 / 100);
     }
 
-    @Test
-    void andInTheEndEvenIfTheSequenceStallsBeforeEachOfItsPrices() {
+    @ParameterizedTest(name = "{0} of them")
+    @ValueSource(ints = {1, 2})
+    void butItIsOnceTheOperatorHasDisabledThem(int disabled) {
         price(BROKEN, 100);
         price(ALSO_SOUND, 100);
+        for (int feed = BROKEN; feed > BROKEN - disabled; feed--) {
+            send.disable(feed, Flag.Yes);
+        }
 
-        for (int turn = 0; turn < 11; turn++) {
+        aSlowFeedFalls();
+    }
+
+    @Test
+    void untilThenItMovesNothingAndRaisesTheAlertWhenTheIndexTimesOut() {
+        price(SOUND, 100);
+        price(ALSO_SOUND, 100);
+
+        for (int second = 0; second <= 61; second++) {
+            price(BROKEN, second % 3 < 2 ? 50 : 99);
+            tickFor(10);
+            assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
+        }
+
+        price(Sender.OPERATOR, 100);
+        tickFor(601);
+        price(BROKEN, 99);
+        assertThat(venue.rejection()).isEqualTo(RejectReason.SuspectIndex);
+        assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
+    }
+
+    @Test
+    void theLastOfTwoIsBelievedInTheEndThoughTheSequenceStallsBeforeEachOfItsPrices() {
+        price(BROKEN, 100);
+        price(ALSO_SOUND, 100);
+        send.disable(BROKEN, Flag.Yes);
+
+        for (int turn = 0; turn < 8; turn++) {
             assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
             send.advance(2 * SECOND_NANOS);
             price(SOUND, 90);

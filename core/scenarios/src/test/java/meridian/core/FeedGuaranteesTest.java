@@ -42,6 +42,10 @@ class FeedGuaranteesTest {
                 if (feed >= survivors.size()) {
                     venue.feeds.get(feed).dueMillis = Integer.MAX_VALUE;
                 }
+                // The last one needs an operator, though it is enough that one of the others is disabled.
+                if (survivors.size() == 1 && (feed == 1 || feed == 2 && venue.random.nextBoolean())) {
+                    venue.feeds.get(feed).disable();
+                }
                 if (venue.random.nextInt(3) == 0) {
                     venue.outage(anyOutageMillis(venue), venue.random.nextBoolean());
                 }
@@ -95,10 +99,10 @@ class FeedGuaranteesTest {
             for (int round = 0; round < 6; round++) {
                 goWrong();
                 venue.run(WAIT_MILLIS + venue.millisUpTo(10_000), this::check);
-                if (venue.random.nextBoolean()) {
-                    loseTheQuorum();
-                } else {
-                    loseTheFrontEnds();
+                for (int again = venue.random.nextInt(5); again > 0; again--) {
+                    venue.outage(venue.random.nextBoolean() ? 0 : anyOutageMillis(venue), venue.random.nextBoolean());
+                    silenceTheSoundOnes(venue.random.nextBoolean() ? WAIT_MILLIS : 90_000);
+                    venue.run(venue.millisUpTo(venue.random.nextBoolean() ? WAIT_MILLIS : 60_000), this::check);
                 }
             }
         }
@@ -117,25 +121,8 @@ class FeedGuaranteesTest {
             wrong.aheadMillis = wrong.lateMillis - 7_000 + venue.millisUpTo(14_000);
         }
 
-        /** Up to three times running. Each time the wrong feed is back first. */
-        private void loseTheQuorum() {
-            for (int again = venue.random.nextInt(3); again >= 0; again--) {
-                venue.outage(anyOutageMillis(venue), false);
-                comeBackWithin(WAIT_MILLIS);
-                venue.run(again == 0 ? 0 : venue.millisUpTo(WAIT_MILLIS), this::check);
-            }
-        }
-
-        /** The venue can tell only by the wrong feed's pause. A shorter one is part of the sound feeds' own 6 s. */
-        private void loseTheFrontEnds() {
-            if (Math.abs(wrong.aheadMillis - wrong.lateMillis) <= 5_000 && wrong.periodMillis <= PERIOD_MILLIS) {
-                venue.run(WAIT_MILLIS + 2 * wrong.periodMillis, this::check);
-                venue.outage(wrong.periodMillis + anyOutageMillis(venue), true);
-                comeBackWithin(WAIT_MILLIS);
-            }
-        }
-
-        private void comeBackWithin(int millis) {
+        /** The wrong feed is back at once. */
+        private void silenceTheSoundOnes(int millis) {
             wrong.dueMillis = venue.nowMillis();
             one.dueMillis = venue.nowMillis() + venue.millisUpTo(millis);
             other.dueMillis = venue.nowMillis() + venue.millisUpTo(millis);

@@ -4,6 +4,7 @@ import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
+import meridian.core.state.FeedPrices;
 import meridian.core.state.Footprint;
 import meridian.core.state.Logins;
 import meridian.core.state.Session;
@@ -37,6 +38,7 @@ public final class Members {
     private final Sessions sessions;
     private final Logins logins;
     private final Footprint footprint;
+    private final FeedPrices feedPrices;
     private final Account account;
     private final Session session;
     private final MassCancels cancels;
@@ -48,6 +50,7 @@ public final class Members {
         this.sessions = state.sessions;
         this.logins = state.logins;
         this.footprint = state.footprint;
+        this.feedPrices = state.feedPrices;
         this.account = new Account(accounts);
         this.session = new Session(sessions);
         this.cancels = cancels;
@@ -149,6 +152,9 @@ public final class Members {
             session.setLocked(true);
             cancels.ofSession(session, CancelReason.SessionDisabled);
             logOut();
+            if (session.kind() == SessionKind.PriceFeed) {
+                feedPrices.forget(session.id());
+            }
         }
         return null;
     }

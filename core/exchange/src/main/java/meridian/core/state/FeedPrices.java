@@ -59,13 +59,12 @@ public final class FeedPrices extends DenseTable {
             set(id, PACE, known ? Math.min(PERIOD_NANOS, nowNanos - get(id, ARRIVED[place])) : PERIOD_NANOS);
             set(id, ALONE, pauseNanos <= STANDSTILL_NANOS ? pauseNanos : 0);
             set(id, FRESH_STARTS, 0);
-        } else if (!isAlone(id, session)) {
+        } else if (get(id, ALONE) <= waitNanos(id, session)) {
             countAlone(id, pauseNanos);
         }
         set(id, STOOD_STILL, false);
         for (; place > 0; place--) {
-            int from = place - 1;
-            put(id, place, get(id, SESSION[from]), price(id, from), observedNanos(id, from), arrivedNanos(id, from));
+            move(id, place - 1, place);
         }
         put(id, 0, session, price, observedNanos, nowNanos);
     }
@@ -87,13 +86,16 @@ public final class FeedPrices extends DenseTable {
         }
     }
 
-    /** For the feed that has spoken last. */
+    /**
+     * For the feed that has spoken last. Of three, none ever is: a wrong feed beside two that cannot be heard writes the same
+     * records as a sound one that has outlived them.
+     */
     public boolean isAlone(int id, int session) {
         long waitNanos = waitNanos(id, session);
-        return waitNanos == 0 || get(id, ALONE) > waitNanos;
+        return waitNanos == 0 || waitNanos == PERIOD_NANOS && get(id, ALONE) > waitNanos;
     }
 
-    /** A period for each other feed. Where there are two, that leaves them time to find another front end. */
+    /** For how long a word counts: a period for each other feed. */
     public long waitNanos(int id, int session) {
         return other(id, session, 0) == NO_PLACE ? 0 : (other(id, session, 1) == NO_PLACE ? 1 : 2) * PERIOD_NANOS;
     }
@@ -105,6 +107,25 @@ public final class FeedPrices extends DenseTable {
         }
         int place = get(id, SESSION[0]) == session || get(id, SESSION[rank]) == session ? rank + 1 : rank;
         return get(id, SESSION[place]) == 0 ? NO_PLACE : place;
+    }
+
+    /** The operator's word that this feed is gone. */
+    public void forget(int session) {
+        for (int id = 1; id <= highestRow(); id++) {
+            for (int place = 0; place < PLACES && exists(id); place++) {
+                if (get(id, SESSION[place]) == session) {
+                    remove(id, place);
+                }
+            }
+        }
+    }
+
+    private void remove(int id, int place) {
+        for (int from = place + 1; from < PLACES; from++) {
+            move(id, from, from - 1);
+        }
+        put(id, PLACES - 1, 0, 0, 0, 0);
+        set(id, ALONE, 0);
     }
 
     public void discredit(int id, int session) {
@@ -135,6 +156,10 @@ public final class FeedPrices extends DenseTable {
 
     public long arrivedNanos(int id, int place) {
         return get(id, ARRIVED[place]);
+    }
+
+    private void move(int id, int from, int to) {
+        put(id, to, get(id, SESSION[from]), price(id, from), observedNanos(id, from), arrivedNanos(id, from));
     }
 
     private void put(int id, int place, long session, long price, long observedNanos, long arrivedNanos) {

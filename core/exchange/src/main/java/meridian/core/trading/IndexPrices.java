@@ -122,7 +122,8 @@ public final class IndexPrices {
         boolean priceFollows = follows(instrument, price, index);
         boolean set = direction != 0 || priceFollows && following > 0;
         if (priceFollows && others.count() == 0) {
-            return null;
+            // Only an operator can say that the others are gone, so one must be called.
+            return instrument.isPerpetual() && !instrument.hasLiveIndex(venue.nowNanos()) ? alert(instrument) : null;
         }
         if (!set && following == 2 && venue.nowNanos() - others.lastArrivedNanos() <= FeedPrices.PERIOD_NANOS) {
             // Outvoted. Were it to become suspect, it could stop the liquidations that it would help.

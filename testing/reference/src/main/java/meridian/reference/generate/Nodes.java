@@ -1,5 +1,6 @@
 package meridian.reference.generate;
 
+import java.util.function.IntConsumer;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.FenceEncoder;
@@ -162,8 +163,8 @@ final class Nodes {
         market.mid = Math.max(market.tick, Math.min(market.maxPrice, price / market.tick * market.tick));
     }
 
-    /** Three feeds and the operator differ by up to a few steps, or wildly, until the other two fall silent. */
-    void quarrel(Market market) {
+    /** Three feeds and the operator differ by up to a few steps, or wildly, until the other two fall silent and the operator says so. */
+    void quarrel(Market market, IntConsumer disableForAMoment) {
         for (int count = 0; count < 12; count++) {
             int sender = dice.oneOf(World.OPERATOR, World.PRICE_FEED, World.SECOND_FEED, World.THIRD_FEED);
             long off = dice.oneIn(3) ? 0 : dice.scaleUpTo(market.mid / dice.oneOf(2, 20) + 1);
@@ -173,7 +174,12 @@ final class Nodes {
         tape.nowNanos += dice.oneOf(2_999, 3_000, 3_001) * Tape.MILLISECOND;
         index(World.PRICE_FEED, market, market.mid / 2);
         tape.nowNanos += 2 * Tape.MILLISECOND;
+        if (dice.oneIn(2)) {
+            disableForAMoment.accept(dice.oneOf(World.SECOND_FEED, World.THIRD_FEED));
+        }
         outliveTheOthers(market);
+        disableForAMoment.accept(World.SECOND_FEED);
+        disableForAMoment.accept(World.THIRD_FEED);
         world.markets.forEach(each -> jumpTo(each, each.mid));
     }
 

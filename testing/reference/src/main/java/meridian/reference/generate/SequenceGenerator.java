@@ -71,7 +71,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(10, this::grow);
         weigh(10, () -> scenarios.crash(dice.pick(world.markets)));
         weigh(10, () -> nodes.slide(dice.pick(world.markets)));
-        weigh(2, () -> nodes.quarrel(dice.pick(world.markets)));
+        weigh(2, () -> nodes.quarrel(dice.pick(world.markets), this::disableForAMoment));
         weigh(1, () -> scenarios.delist(dice.pick(world.markets)));
         weigh(40, unspoiled(1, scenarios::gamble));
         weigh(1, unspoiled(1, deepBooks::any));
@@ -108,6 +108,12 @@ public final class SequenceGenerator implements OutputHandler {
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         world.onOutput(channel, key, number, message, offset, length);
+    }
+
+    private void disableForAMoment(int sessionId) {
+        operators.disable(sessionId, true);
+        operators.disable(sessionId, false);
+        traders.logIn(sessionId);
     }
 
     private void open() {

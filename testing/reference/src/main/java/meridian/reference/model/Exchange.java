@@ -60,14 +60,14 @@ public final class Exchange implements RecordHandler {
         cancelling = new Cancelling(venue, outputs, openOrders);
         Settlement settlement = new Settlement(venue, outputs, openOrders);
         Matching matching = new Matching(venue, outputs, cancelling, settlement);
-        membership = new Membership(venue, outputs, cancelling);
+        prices = new Prices(venue, outputs, cancelling);
+        membership = new Membership(venue, outputs, cancelling, prices);
         governance = new Governance(venue, outputs, cancelling);
         liquidation = new Liquidation(venue, outputs, cancelling, matching, settlement);
         delisting = new Delisting(venue, cancelling, settlement);
         Trading trading = new Trading(venue, outputs, openOrders, cancelling, matching);
         Markets markets = new Markets(venue, outputs, delisting);
         Transfers transfers = new Transfers(venue);
-        prices = new Prices(venue, outputs, cancelling);
 
         requests = new Requests(venue, outputs, trading);
         requests.on(new NewOrderDecoder(), TRADERS, trading::newOrder);

@@ -40,10 +40,18 @@ final class LastWords {
         discredited.remove(word.sender);
         words.removeIf(earlier -> earlier.sender == word.sender);
         words.add(0, word);
+        words.subList(Math.min(3, words.size()), words.size()).clear();
+    }
+
+    void forget(Session feed) {
+        if (words.removeIf(word -> word.sender == feed)) {
+            venue.count(Case.WORD_FORGOTTEN);
+            countNanos = 0;
+        }
     }
 
     boolean isAlone(Session feed) {
-        return others(feed).isEmpty() || countNanos > waitNanos(feed);
+        return others(feed).isEmpty() || others(feed).size() == 1 && countNanos > waitNanos(feed);
     }
 
     List<Word> opinions(Session feed, Instrument instrument) {
@@ -67,12 +75,11 @@ final class LastWords {
             countNanos = pause <= SECOND ? pause : 0;
             standstills = 0;
             paceNanos = words.stream()
-                    .limit(3)
                     .filter(word -> word.sender == feed)
                     .mapToLong(this::age)
                     .reduce(3 * SECOND, Math::min);
-        } else if (isAlone(feed)) {
-            venue.countIf(!others(feed).isEmpty(), Case.FEED_OUTLIVES_OTHERS);
+        } else if (countNanos > waitNanos(feed)) {
+            venue.countIf(others(feed).size() == 1, Case.FEED_OUTLIVES_OTHERS);
         } else if (stoodStill) {
             standstills++;
             venue.count(standstills <= 3 ? Case.WAIT_AGAIN_AFTER_STANDSTILL : Case.WAIT_GOES_ON_AFTER_STANDSTILL);

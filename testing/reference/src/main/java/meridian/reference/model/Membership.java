@@ -19,8 +19,10 @@ final class Membership {
     private final Venue venue;
     private final Outputs outputs;
     private final Cancelling cancelling;
+    private final Prices prices;
 
-    Membership(Venue venue, Outputs outputs, Cancelling cancelling) {
+    Membership(Venue venue, Outputs outputs, Cancelling cancelling, Prices prices) {
+        this.prices = prices;
         this.venue = venue;
         this.outputs = outputs;
         this.cancelling = cancelling;
@@ -114,6 +116,7 @@ final class Membership {
         if (session.disabled) {
             cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.SessionDisabled);
             endLogin(session);
+            prices.onDisabled(session);
             session.locked = true;
         }
     }

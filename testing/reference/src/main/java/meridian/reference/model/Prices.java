@@ -46,6 +46,10 @@ final class Prices {
         }
     }
 
+    void onDisabled(Session session) {
+        lastWords.values().forEach(words -> words.forget(session));
+    }
+
     void indexPrice(Session sender, IndexPriceDecoder request) {
         Instrument instrument = venue.instrument(request.instrumentId());
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
@@ -119,6 +123,10 @@ final class Prices {
         boolean set = index != before || priceFollows && !following.isEmpty();
 
         if (priceFollows && opinions.isEmpty()) {
+            venue.check(
+                    !instrument.perpetual || instrument.indexIsLive(venue.nowNanos),
+                    RejectReason.SuspectIndex,
+                    Case.LAST_FEED_ON_STALE_INDEX);
             venue.count(Case.FEED_WAITS_FOR_OTHERS);
             return false;
         }
