@@ -26,3 +26,8 @@ The marks stay while the disk is short, or a disk that is too small would never 
 
 A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not fit, it waits for more room and says so.
 While every snapshotter's disk is full at once, such output is still `gone`, and for good if the stream drops its records meanwhile.
+
+## Review
+
+Reading the archive found two more ways to be left with one copy. `archived_after` said that a wiped snapshotter had no gap until it had its first chunk, and the runbook goes by that before the other disk is replaced.
+And a chunk's name was not forced to the disk before history could go for it. `UndeliveredOutputTest.aWipedArchiveDoesNotSayThatItHasNoGap` and `aChunksNameIsOnTheDiskBeforeHistoryMayGoForIt` failed before. The cost is one more fsync for each chunk.

@@ -310,16 +310,11 @@ final class ChunkStore implements ArchivedFiles {
         }
     }
 
-    /**
-     * The rename is forced only if another chunk goes for it. If a power cut undoes any other, the output is made again by
-     * replay, or copied again.
-     */
+    /** The rename is forced, since another chunk or the stream's history may go for it. */
     private void install(Path file, Chunk chunk, Chunk replaced) throws IOException {
         Path path = chunk.path(directory);
         Files.move(file, path, ATOMIC_MOVE);
-        if (replaced != null || !holdings.damaged.isEmpty()) {
-            SharedDisk.forceDirectory(directory);
-        }
+        SharedDisk.forceDirectory(directory);
         hold(
                 Stream.concat(holdings.sound().filter(held -> !held.equals(replaced)), Stream.of(chunk)),
                 holdings.damaged.stream().filter(held -> !held.path(directory).equals(path)),

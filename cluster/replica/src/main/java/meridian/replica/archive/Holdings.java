@@ -73,9 +73,9 @@ final class Holdings {
         return gaps;
     }
 
-    /** The output of every record after this one is here, or has been delivered or given up. */
-    long gaplessAfter() {
-        Chunk gap = newestGap(throughSequence);
+    /** The output of every record after this one is here, or has been delivered or given up, or is the core's to make. */
+    long gaplessAfter(long coreStart) {
+        Chunk gap = newestGap(Math.max(coreStart, throughSequence));
         return gap == null ? expiredThrough : gap.throughSequence();
     }
 

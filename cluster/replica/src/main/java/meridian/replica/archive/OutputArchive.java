@@ -32,6 +32,7 @@ public final class OutputArchive {
     private final Node node;
     private final ChunkStore store;
     private final BooleanSupplier mayServe;
+    private volatile long coreStart;
     private volatile boolean cutWanted;
     private long earlyCutNanos;
 
@@ -78,7 +79,7 @@ public final class OutputArchive {
         admin.gauge(
                 "archived_after",
                 "The archive has no gap after this record",
-                () -> store.holdings().gaplessAfter());
+                () -> store.holdings().gaplessAfter(archive.coreStart));
         admin.gauge("archive_bytes", "The size of the output archive", () -> store.holdings().wholeBytes);
         admin.gauge(
                 "archive_unmended",
@@ -146,6 +147,7 @@ public final class OutputArchive {
 
     /** For the output of a core that has applied this much. The writer before it must have been closed. */
     public ArchiveWriter writerAfter(long sequence, LongFunction<Stamp> stamps) {
+        coreStart = sequence;
         if (sequence > resumeAfter()) {
             node.admin()
                     .event(

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.replica.archive.SimulatedArchives.Reading;
@@ -232,6 +234,41 @@ class UndeliveredOutputTest {
         assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained)
                 .as("it is not gone")
                 .isZero();
+    }
+
+    /** History goes on its word, and a power cut would undo a rename that was not forced. */
+    @Test
+    void aChunksNameIsOnTheDiskBeforeHistoryMayGoForIt() throws IOException {
+        venue = new SimulatedArchives(layout());
+        Path calls = directory.resolve("calls.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            venue.produce(RESPONSE, AWAY, 10);
+            venue.cut();
+            recording.dump(calls);
+        }
+
+        assertThat(venue.snapshotters[0].archive.files().needsHistoryAfter()).isEqualTo(venue.head);
+        assertThat(RecordingFile.readAllEvents(calls))
+                .extracting(call -> call.getString("path"))
+                .contains(venue.snapshotters[0].files().get(0).getParent().toString());
+    }
+
+    /** The runbook goes by this gauge before the other disk is replaced. */
+    @Test
+    void aWipedArchiveDoesNotSayThatItHasNoGap() throws IOException {
+        startWithUndeliveredOutput();
+        venue.kill(0);
+        venue.kill(1);
+        for (Path file : venue.snapshotters[0].files()) {
+            Files.delete(file);
+        }
+
+        venue.start(0);
+        venue.runMillis(5_000);
+
+        assertThat(venue.snapshotters[0].gauge("archived_after")).isEqualTo(venue.head);
     }
 
     @Test
