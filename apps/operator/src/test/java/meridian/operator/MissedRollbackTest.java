@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import meridian.operator.cluster.Await;
+import meridian.operator.local.Directories;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
@@ -18,6 +20,7 @@ import meridian.replica.snapshot.SnapshotStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedRollbackTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -98,6 +101,40 @@ class MissedRollbackTest {
             Stream.of("risk-1", "risk-2").forEach(cluster::start);
 
             cluster.awaitReady(PATIENCE);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "R31: no witness saves a state that it can start from",
+            withExceptions = AssertionError.class)
+    void theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks(@TempDir Path directory) {
+        try (LocalCluster cluster = create(directory)) {
+            cluster.form(Set.of());
+            cluster.awaitReady(PATIENCE);
+            Shell.succeed(cluster.directory(), "rollback");
+            Shell.succeed(cluster.directory(), "snapshot");
+            List<String> snapshotters = List.of("risk-1", "risk-2");
+            for (String name : snapshotters) {
+                cluster.process(name).kill();
+                Directories.delete(cluster.cluster().node(name).directory());
+            }
+
+            snapshotters.forEach(name -> cluster.start(name, Distribution.previous()));
+
+            Await.until(
+                    "them to be ready, or one to halt",
+                    PATIENCE,
+                    () -> Await.unless(
+                            snapshotters.stream()
+                                            .anyMatch(name ->
+                                                    !cluster.process(name).isAlive())
+                                    || snapshotters.stream()
+                                            .allMatch(name -> cluster.cluster()
+                                                    .status(cluster.cluster().node(name))
+                                                    .ready()),
+                            "neither"));
+            assertThat(snapshotters).allMatch(name -> cluster.process(name).isAlive());
         }
     }
 

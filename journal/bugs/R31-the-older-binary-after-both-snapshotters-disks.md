@@ -1,0 +1,31 @@
+# R31: After the way back, losing both snapshotters' disks stops them at every start
+
+Status: open.
+
+Found by: a tester of the operator's tools, on real processes.
+
+## How it showed
+
+Rules version 2 had been rolled back, and the older binary was running again. Both snapshotters then lost their disks together. Each halted at every start, saying that the venue needs version 2, so there were no queries and no liquidation.
+A witness that was restarted stayed at `loading a snapshot`. Nothing was lost, and no answer was wrong. One disk after the other does no harm.
+
+## Cause
+
+A replica saves its state for the others only if nobody could start without that. While the stream begins at its first record, or at a reserve, that counts as a start. For the older binary it is none, since the way from there leads through the newer rules.
+
+## Fix
+
+None. The state says only when the rules last changed, so a witness would have to save after every switch while the snapshotters are silent.
+
+## Test
+
+`MissedRollbackTest.theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks`, which is expected to fail.
+
+## Cost
+
+None.
+
+## Still open
+
+After a rollback and a return to the older binary, the snapshotters halt at every start if both lose their disks at once (`MissedRollbackTest.theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks`).
+Start them on the newer binary, which can replay the whole history, and run `meridian snapshot` before going back.
