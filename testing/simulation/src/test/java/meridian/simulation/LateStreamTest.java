@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.DisableSessionEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
 import meridian.protocol.sbe.ReferenceQueryEncoder;
@@ -30,10 +33,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Relays that hear of everything late hear of the head as late, so that all behind them seems current. */
 class LateStreamTest {
+    private static final int NEW_SESSION = 50;
+
     private final Venue venue = new Venue(2, Layout.COMPACT, Fabric.Tap.NONE, LateStreamTest::keepingHistory);
     private final Simulation simulation = new Simulation(venue);
     private final SimulatedProcess process = venue.newProcess("a reader", venue.newHost(250));
@@ -63,6 +69,15 @@ class LateStreamTest {
         delay(node -> node.is(NodeRole.RELAY), 0);
         simulation.awaitEveryNode();
         assertThat(reader.query()).isEqualTo(QueryAnsweredDecoder.TEMPLATE_ID);
+    }
+
+    /** The commands look symbols up like this, and a halt must not wait for the risk replicas. */
+    @Test
+    void unlessItAsksForAnyAge() {
+        Reader reader = new Reader(NodeRole.QUERIES);
+        delayLittleByLittle(node -> node.is(NodeRole.RELAY), 3_000);
+
+        assertThat(reader.query(-1)).isEqualTo(QueryAnsweredDecoder.TEMPLATE_ID);
     }
 
     @Test
@@ -100,6 +115,29 @@ class LateStreamTest {
         assertThat(reader.subscribe(book + 1)).isEqualTo(SubscriptionRefusedDecoder.TEMPLATE_ID);
     }
 
+    @ParameterizedTest
+    @CsvSource({"QUERIES, 400", "FEEDS, 800", "QUERIES, 1500", "ORDERS, 800"})
+    void norANewSessionsPasswordAsWrong(NodeRole role, int lagMillis) {
+        delayLittleByLittle(node -> node.is(NodeRole.RELAY), lagMillis);
+        venue.scheduler.runFor(SECONDS.toNanos(2));
+        new Listings(venue.scheduler, venue.clients::operate).admit(NEW_SESSION);
+        venue.scheduler.runFor(MILLISECONDS.toNanos(100));
+
+        assertThat(new Reader(role, NEW_SESSION).refusals).noneMatch(reason -> reason.contains("wrong"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"QUERIES", "FEEDS"})
+    void norASessionAsDisabledThatHasBeenEnabledAgain(NodeRole role) {
+        new Listings(venue.scheduler, venue.clients::operate).admit(NEW_SESSION);
+        setDisabled(Flag.Yes);
+        delayLittleByLittle(node -> node.is(NodeRole.RELAY), 400);
+        setDisabled(Flag.No);
+        venue.scheduler.runFor(MILLISECONDS.toNanos(100));
+
+        assertThat(new Reader(role, NEW_SESSION).refusals).isEmpty();
+    }
+
     @Test
     void noReplicaIsReadyThen() {
         delayLittleByLittle(node -> node.is(NodeRole.RELAY), 3_000);
@@ -107,6 +145,11 @@ class LateStreamTest {
 
         assertThat(venue.machines(node -> node.is(NodeRole.MARKETDATA)))
                 .allMatch(replica -> replica.admin().whyNotReady().isPresent());
+    }
+
+    private void setDisabled(Flag disabled) {
+        venue.clients.operate(Messages.of(
+                new DisableSessionEncoder(), it -> it.sessionId(NEW_SESSION).disabled(disabled)));
     }
 
     private void delayLittleByLittle(Predicate<Machine> to, int lastMillis) {
@@ -132,26 +175,42 @@ class LateStreamTest {
     /** It stays with one front end, and tells the template of the message that settles each request. */
     private final class Reader extends SoupReplicaConnection {
         private final List<Integer> heard = new ArrayList<>();
+        private final List<String> refusals;
 
         Reader(NodeRole role) {
-            this(role, process.newNetwork());
+            this(role, Listings.OPERATOR);
         }
 
-        private Reader(NodeRole role, SimulatedNetwork network) {
+        Reader(NodeRole role, int sessionId) {
+            this(role, sessionId, process.newNetwork(), new ArrayList<>());
+        }
+
+        private Reader(NodeRole role, int sessionId, SimulatedNetwork network, List<String> refusals) {
             super(
                     network,
                     process,
                     venue.cluster.serviceAddresses(role).subList(0, 1),
-                    Listings.OPERATOR,
+                    sessionId,
                     Messages.PASSWORD,
-                    new ConnectionListener() {});
+                    new ConnectionListener() {
+                        @Override
+                        public void onDisconnected(InetSocketAddress frontEnd, String reason) {
+                            refusals.add(reason);
+                        }
+                    });
+            this.refusals = refusals;
             process.run(network, this);
-            simulation.await(() -> Optional.of("the reader is not connected").filter(why -> !connected()));
+            simulation.await(
+                    () -> Optional.of("the reader is not connected").filter(why -> !connected() && refusals.isEmpty()));
         }
 
         int query() {
+            return query(0);
+        }
+
+        int query(long minSequence) {
             heard.clear();
-            send(request(new ReferenceQueryEncoder()));
+            send(request(new ReferenceQueryEncoder()).minSequence(minSequence));
             return await(QueryAnsweredDecoder.TEMPLATE_ID, QueryRefusedDecoder.TEMPLATE_ID);
         }
 

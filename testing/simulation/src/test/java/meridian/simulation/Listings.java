@@ -61,7 +61,7 @@ record Listings(Scheduler scheduler, Consumer<DirectBuffer> operator) {
     }
 
     /** A trader's account has the number of its session. */
-    private void admit(int id) {
+    void admit(int id) {
         operator.accept(Messages.of(
                 new OpenAccountEncoder(),
                 account -> account.accountId(id)

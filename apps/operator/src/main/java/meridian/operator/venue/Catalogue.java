@@ -3,6 +3,7 @@ package meridian.operator.venue;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import meridian.client.Decimals;
 import meridian.client.query.QueryClient;
 import meridian.client.query.ReferenceData;
@@ -18,11 +19,21 @@ public record Catalogue(ReferenceData reference) {
         return new Catalogue(venue.query(QueryClient::reference));
     }
 
+    /** For a command that needs only a listing's fixed terms, and so need not wait for risk replicas that are behind. */
+    public static <T> T lookUp(Venue venue, Function<Catalogue, T> terms) {
+        Catalogue ofAnyAge = new Catalogue(venue.query(QueryClient::referenceOfAnyAge));
+        try {
+            return terms.apply(ofAnyAge);
+        } catch (OperatorException mayBeNew) {
+            return terms.apply(of(venue));
+        }
+    }
+
     /** An ID is taken as it is, so that a market can be halted while no risk replica answers. */
     public static int instrumentId(Venue venue, String symbolOrId) {
         return isId(symbolOrId)
                 ? Integer.parseInt(symbolOrId)
-                : of(venue).instrument(symbolOrId).id();
+                : lookUp(venue, listed -> listed.instrument(symbolOrId)).id();
     }
 
     public Instrument instrument(String symbolOrId) {

@@ -31,6 +31,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public final class QueryClient extends SoupReplicaConnection {
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+    private static final long ANY_AGE = -1;
+
     /** The same in an answer's last message and in a refusal. */
     private static final int QUERY_ID_OFFSET = Envelope.HEADER_BYTES + QueryAnsweredDecoder.queryIdEncodingOffset();
 
@@ -92,6 +94,13 @@ public final class QueryClient extends SoupReplicaConnection {
     public ReferenceData reference() {
         return ReferenceData.of(
                 ask(() -> request(new ReferenceQueryEncoder()).queryId(queryId).minSequence(minSequence)));
+    }
+
+    /** For what never changes, such as a symbol's ID. It is answered even while the replicas are far behind the venue. */
+    public ReferenceData referenceOfAnyAge() {
+        return ReferenceData.of(ask(() -> request(new ReferenceQueryEncoder())
+                .queryId(queryId)
+                .minSequence(minSequence == 0 ? ANY_AGE : minSequence)));
     }
 
     /** For operators only. */

@@ -31,8 +31,8 @@ public final class FrontEnds {
     /** No session's ID has more digits. The index of recent output would take a wild key for damage. */
     private static final int HIGHEST_KEY = 999_999;
 
-    /** A client takes the refusal of a login as final, so it must not come from a state that is older. */
-    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A desk refuses a login for good this long after it came, and the state must be no older than the login. */
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private record Run(int key, int engine, long from, long through) {}
 

@@ -3,6 +3,8 @@ package meridian.frontend.common;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import meridian.delivery.ReplicaPair;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
@@ -33,6 +35,7 @@ public abstract class FrontEnd implements Duty {
     final Connections connections;
     final Logins logins;
     final Replays replays;
+    final Queue<Login> doubtedLogins = new ArrayDeque<>();
 
     private final ReplicaPair replicas;
     private final SupplyWatch watch;
@@ -110,11 +113,14 @@ public abstract class FrontEnd implements Duty {
         turns = (int) Math.max(1, Math.min((nowNanos - cycleNanos) / TURN_NANOS, mostTurns));
         cycleNanos = nowNanos;
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
-        Supply found = watch.judge(nowNanos);
+        Supply found = watch.judge(nowNanos, !doubtedLogins.isEmpty());
         if (supply != null || found == Supply.PROMPT) {
             inDoubt = found.mayBeOwn || watch.hasDoubts(nowNanos);
             others.poll(nowNanos, inDoubt);
             onSupply(found, found.mayBeOwn && others.oneMayBeBetter());
+        }
+        while (!doubtedLogins.isEmpty() && doubtedLogins.element().settleDoubt()) {
+            doubtedLogins.remove();
         }
         int work = poll(nowNanos)
                 + connections.poll(nowNanos, turns)

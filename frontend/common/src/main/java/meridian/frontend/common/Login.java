@@ -6,6 +6,8 @@ import meridian.delivery.Guesses;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
+import meridian.platform.NodeRole;
+import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 
 /** One connection's claim to a session, and what the replicas make of it. It is not sequenced, so it never disturbs trading. */
@@ -13,10 +15,12 @@ final class Login {
     private static final Pattern SESSION_ID = Pattern.compile("[0-9]{1,6}");
 
     private enum State {
-        /** It waits out a wrong password, or was refused by a replica that is behind and may not know the session yet. */
+        /** It waits out a wrong password. */
         HELD,
         QUEUED,
         ASKED,
+        /** It was refused by a state that may be older than the login. */
+        DOUBTED,
         DECIDED
     }
 
@@ -31,6 +35,9 @@ final class Login {
 
     /** Whether it has one of its session's places for checks. */
     private boolean checking;
+
+    /** The last refusal that was not final, or null. A further check is of the same guess, and so has no penalty. */
+    private LoginVerdict doubted;
 
     /** The first verdict. Null until then. */
     private LoginVerdict verdict;
@@ -59,6 +66,24 @@ final class Login {
         }
     }
 
+    /** Returns false while the output has yet to come up to the time of the login. */
+    boolean settleDoubt() {
+        if (state != State.DOUBTED || !connection.link.isOpen()) {
+            return true;
+        }
+        if (!frontEnd.isUpToDateAsOf(sinceNanos)) {
+            return false;
+        }
+        // The output tells of every change to a session but its opening. Risk replicas have none.
+        if (doubted.kind() == SessionKind.NULL_VAL || frontEnd.port.role == NodeRole.QUERIES) {
+            state = State.HELD;
+            poll();
+        } else {
+            accept(doubted);
+        }
+        return true;
+    }
+
     /** Returns whether it put a question. */
     boolean takeTurn() {
         checking = connection.link.isOpen()
@@ -81,14 +106,15 @@ final class Login {
 
     /** An answer that is on its way may be from before the change, so it no longer counts. */
     void checkAgain() {
-        if (state == State.ASKED || state == State.DECIDED) {
+        if (state == State.ASKED || state == State.DOUBTED || state == State.DECIDED) {
             ask();
         }
     }
 
     private boolean mustWait() {
-        return frontEnd.port.guesses.mustWait(
-                attempt, sinceNanos, frontEnd.clock().nanoTime());
+        return doubted == null
+                && frontEnd.port.guesses.mustWait(
+                        attempt, sinceNanos, frontEnd.clock().nanoTime());
     }
 
     private void ask() {
@@ -97,7 +123,7 @@ final class Login {
         frontEnd.replicas().ask(Question.LOGIN, claim.encode(), check);
     }
 
-    private void decide(LoginVerdict answer) {
+    private void decide(LoginVerdict answer, boolean isNewerThanLogin) {
         endFirstCheck();
         if (verdict != null) {
             if (answer.admits()) {
@@ -107,22 +133,32 @@ final class Login {
             } else {
                 connection.onAccessLost();
             }
-        } else if (!frontEnd.port.guesses.takeVerdict(
-                        attempt, answer, sinceNanos, frontEnd.clock().nanoTime())
-                || (!answer.admits() && !answer.current())) {
+        } else if (doubted == null
+                && !frontEnd.port.guesses.takeVerdict(
+                        attempt, answer, sinceNanos, frontEnd.clock().nanoTime())) {
             state = State.HELD;
+        } else if (!answer.admits() && !isNewerThanLogin) {
+            state = State.DOUBTED;
+            doubted = answer;
+            frontEnd.doubtedLogins.add(this);
         } else {
-            state = State.DECIDED;
-            verdict = answer;
-            if (answer.admits()) {
-                frontEnd.port.homes.onAdmitted(attempt);
-            }
-            connection.onVerdict(answer);
-            connection.serveSoon();
+            accept(answer);
         }
     }
 
+    private void accept(LoginVerdict answer) {
+        state = State.DECIDED;
+        verdict = answer;
+        if (answer.admits()) {
+            frontEnd.port.homes.onAdmitted(attempt);
+        }
+        connection.onVerdict(answer);
+        connection.serveSoon();
+    }
+
     private final class Check implements Asker {
+        private final boolean isNewerThanLogin = frontEnd.isUpToDateAsOf(sinceNanos);
+
         @Override
         public boolean isWanted() {
             return check == this && connection.link.isOpen();
@@ -131,7 +167,7 @@ final class Login {
         @Override
         public void onAnswer(DirectBuffer answer, int offset, int length) {
             if (isWanted()) {
-                decide(LoginVerdict.decode(answer, offset));
+                decide(LoginVerdict.decode(answer, offset), isNewerThanLogin);
             }
         }
     }

@@ -26,6 +26,8 @@ final class SupplyWatch {
 
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
+    private static final long HURRIED_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
     private static final long PROMPT_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(250);
 
     /** Links that fail stop counting before the output has stalled for long enough to matter. */
@@ -55,8 +57,10 @@ final class SupplyWatch {
         cycleAtNanos = nowNanos;
     }
 
-    Supply judge(long nowNanos) {
-        if (!probing && replicas.hasStarted() && nowNanos - probedAtNanos >= PROBE_INTERVAL_NANOS) {
+    /** @param hurried whether a client waits for {@link #hasOutputAsOf} */
+    Supply judge(long nowNanos, boolean hurried) {
+        long intervalNanos = hurried ? HURRIED_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+        if (!probing && replicas.hasStarted() && nowNanos - probedAtNanos >= intervalNanos) {
             probing = true;
             probedAtNanos = nowNanos;
             replicas.askEach(Question.LAG, NO_BODY, new Probe());

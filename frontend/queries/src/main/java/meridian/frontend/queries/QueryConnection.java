@@ -24,6 +24,8 @@ final class QueryConnection extends SoupConnection implements Asker {
     /** While no replica is heard from in this time, another front end may do better. Otherwise they would all wait for the same ones. */
     private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
+    private static final long ANY_AGE = -1;
+
     /** Every query checks the login too. This is so that connections made with an old password cannot keep an account's places. */
     private static final long ACCESS_CHECK_INTERVAL_NANOS = SECONDS.toNanos(2);
 
@@ -58,7 +60,7 @@ final class QueryConnection extends SoupConnection implements Asker {
         ReferenceQueryDecoder query = decode(new ReferenceQueryDecoder(), request);
         waitingSinceNanos = waiting ? waitingSinceNanos : nowNanos;
         boolean behind = replicas.position() < query.minSequence()
-                || !frontEnd.isUpToDateAsOf(nowNanos - FrontEnd.MAX_LAG_NANOS);
+                || (query.minSequence() != ANY_AGE && !frontEnd.isUpToDateAsOf(nowNanos - FrontEnd.MAX_LAG_NANOS));
         boolean inTouch = replicas.roundTripNanos(nowNanos) < SHORT_WAIT_NANOS;
         waiting = behind && nowNanos - waitingSinceNanos < (inTouch ? FrontEnd.MAX_LAG_NANOS : SHORT_WAIT_NANOS);
         if (!behind) {

@@ -55,7 +55,7 @@ public final class MoneyCommands {
 
         @Override
         public Integer call() {
-            Asset asset = Catalogue.of(venue()).asset(symbol);
+            Asset asset = Catalogue.lookUp(venue(), listed -> listed.asset(symbol));
             return move(asset, Decimals.parse(amount, asset.decimals()));
         }
 
@@ -92,7 +92,7 @@ public final class MoneyCommands {
 
         @Override
         public Integer call() {
-            Asset asset = Catalogue.of(venue()).asset(Integer.toString(Catalogue.MARGIN_ASSET));
+            Asset asset = Catalogue.lookUp(venue(), listed -> listed.asset(Integer.toString(Catalogue.MARGIN_ASSET)));
             long atoms = Decimals.parse(amount, asset.decimals());
             return move(
                     "Added " + amount + " " + asset.symbol() + " to the insurance fund",
