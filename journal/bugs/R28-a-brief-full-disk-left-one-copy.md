@@ -24,10 +24,13 @@ The marks stay while the disk is short, or a disk that is too small would never 
 
 ## Cost
 
-A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not fit, it waits for more room and says so.
+A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not all fit, the oldest is dropped again.
 While every snapshotter's disk is full at once, such output is still `gone`, and for good if the stream drops its records meanwhile.
 
 ## Review
+
+A tester of the fix, on real processes, found that **making room could lose a newer fill.** The replay's output is not certified until its end, so only what was held could make way for it, and all of that was newer.
+The oldest now goes first even if a replay is only just making it, and on a full disk a gap's output is thinned at once (`UndeliveredOutputTest.aReplayOfOlderOutputPushesOutNothingNewer`, which failed before).
 
 Reading the archive found two more ways to be left with one copy. `archived_after` said that a wiped snapshotter had no gap until it had its first chunk, and the runbook goes by that before the other disk is replaced.
 And a chunk's name was not forced to the disk before history could go for it. `UndeliveredOutputTest.aWipedArchiveDoesNotSayThatItHasNoGap` and `aChunksNameIsOnTheDiskBeforeHistoryMayGoForIt` failed before. The cost is one more fsync for each chunk.

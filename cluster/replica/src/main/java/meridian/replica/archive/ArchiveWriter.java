@@ -176,10 +176,12 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
                 Chunk chunk = uncertified.remove();
                 store.publish(chunk.uncertifiedPath(store.directory()), chunk);
             }
+            noteOldestUncertified();
             // A long replay may outgrow the archive before any of it is certified.
             while (uncertified.size() > 1
-                    && uncertified.stream().mapToLong(Chunk::bytes).sum() > store.maxBytes()) {
+                    && uncertified.stream().mapToLong(Chunk::bytes).sum() > store.roomForUncertified()) {
                 store.thinUncertified(uncertified.remove());
+                noteOldestUncertified();
             }
         } catch (ChunkReader.DamagedException e) {
             damage = new DamagedStateException(e.getMessage());
@@ -189,6 +191,11 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         } catch (DamagedStateException | IndexOutOfBoundsException | IllegalArgumentException e) {
             damage = e; // A damaged length or offset shows as one of the last two.
         }
+    }
+
+    private void noteOldestUncertified() {
+        store.wholeUncertifiedAfter(
+                uncertified.isEmpty() ? Long.MAX_VALUE : uncertified.peek().afterSequence());
     }
 
     /** Discards whatever is not published. A core that was fenced may have got it wrong, and replay makes it again. */

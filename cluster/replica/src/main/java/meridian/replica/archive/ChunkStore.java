@@ -48,7 +48,9 @@ final class ChunkStore implements ArchivedFiles {
     private volatile Holdings holdings;
     private volatile long venueSecond;
     private volatile boolean awaitsRoom;
+    private volatile boolean shortOfRoom;
     private volatile long replayableAfter;
+    private volatile long wholeUncertifiedAfter = Long.MAX_VALUE;
 
     ChunkStore(Path directory, long maxBytes) throws IOException {
         this.directory = Files.createDirectories(directory);
@@ -158,6 +160,28 @@ final class ChunkStore implements ArchivedFiles {
 
     void awaitsRoom(boolean awaits) {
         awaitsRoom = awaits;
+    }
+
+    void shortOfRoom(boolean isShort) {
+        shortOfRoom = isShort;
+    }
+
+    /** Where the oldest whole chunk that is not yet certified begins, or the largest number. */
+    void wholeUncertifiedAfter(long sequence) {
+        wholeUncertifiedAfter = sequence;
+    }
+
+    /** The room for whole chunks that are not yet certified. On a full disk those of a gap have none, since newer output would pay for it. */
+    long roomForUncertified() {
+        return shortOfRoom && wholeUncertifiedAfter < throughSequence() ? 0 : maxBytes;
+    }
+
+    /** Whether a replay is making output that is older than this chunk's. */
+    synchronized boolean hasUncertifiedBefore(Chunk held) {
+        long after = thinnedEarly.isEmpty()
+                ? wholeUncertifiedAfter
+                : thinnedEarly.element().afterSequence();
+        return after < held.afterSequence();
     }
 
     void onDamage(BiConsumer<Chunk, String> listener) {
@@ -373,6 +397,7 @@ final class ChunkStore implements ArchivedFiles {
 
     synchronized void deleteUncertified() throws IOException {
         thinnedEarly.clear();
+        wholeUncertifiedAfter = Long.MAX_VALUE;
         for (Path file : files()) {
             if (file.toString().endsWith(Chunk.UNCERTIFIED_SUFFIX)) {
                 Files.delete(file);

@@ -70,6 +70,7 @@ final class UndeliveredOutput {
         List<Chunk> thinned = store.holdings().thinned;
         long free = measureRoom();
         boolean shortOfRoom = free < WARNING_RESERVES * reserveBytes;
+        store.shortOfRoom(shortOfRoom);
         if (shortOfRoom != (shortSinceNanos != NEVER)) {
             shortSinceNanos = shortOfRoom ? nowNanos : NEVER;
             thinnedAgainThrough = 0;
@@ -121,12 +122,14 @@ final class UndeliveredOutput {
             return false;
         }
         String reason = "the disk has less room than output_reserve_mb";
-        if (!thinned.isEmpty()) {
+        // The oldest goes first, even if a replay is only just making it.
+        boolean replayIsOlder = !thinned.isEmpty() && store.hasUncertifiedBefore(thinned.get(0));
+        if (!thinned.isEmpty() && !replayIsOlder) {
             store.crowdOut(thinned.get(0));
             countDropped(thinned.get(0), reason, nowNanos);
             return true;
         }
-        Chunk uncertified = mayDropUncertified ? store.dropUncertified() : null;
+        Chunk uncertified = mayDropUncertified || replayIsOlder ? store.dropUncertified() : null;
         if (uncertified != null) {
             countDropped(uncertified, reason, nowNanos);
         }

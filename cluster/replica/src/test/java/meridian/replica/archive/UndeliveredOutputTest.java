@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.replica.archive.SimulatedArchives.Reading;
 import meridian.replica.peer.ArchivedFiles;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -234,6 +236,33 @@ class UndeliveredOutputTest {
         assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained)
                 .as("it is not gone")
                 .isZero();
+    }
+
+    @ParameterizedTest(name = "{0} chunks")
+    @ValueSource(ints = {2, 30})
+    void aReplayOfOlderOutputPushesOutNothingNewer(int chunks) {
+        startWithUndeliveredOutput();
+        leaveFree(0);
+        leaveFree(100 * RESERVE_BYTES);
+        venue.produce(RESPONSE, BUSY, 10);
+        overfill();
+        venue.kill(1);
+
+        ArchiveWriter replay = venue.snapshotters[0].archive.writerAfter(0, SimulatedArchives::stampAt);
+        Random bits = new Random(1);
+        UnsafeBuffer message = new UnsafeBuffer(new byte[SimulatedArchives.MESSAGE_BYTES]);
+        for (long sequence = 1; sequence <= 800L * chunks; sequence++) {
+            bits.nextBytes(message.byteArray());
+            message.putLong(8, sequence);
+            replay.onOutput(RESPONSE, AWAY, sequence, message, 0, message.capacity());
+            if (sequence % 800 == 0) {
+                replay.cut(sequence);
+                venue.runMillis(100);
+            }
+        }
+        leaveFree(0);
+
+        venue.expectMessages(RESPONSE, BUSY, 1, 10);
     }
 
     /** History goes on its word, and a power cut would undo a rename that was not forced. */
