@@ -35,6 +35,7 @@ A replica that has not reached the sequencers since its start cannot tell its la
 A tester of the second fix, on real processes, found two faults.
 
 **A new session was still refused for good, if its replicas lagged by under a second.** A front end for readers now refuses a login only once it has the output up to the time when it came, and checks it again if the session may have changed.
-A desk, whose second check comes after half a second, no longer takes a replica that lags by as much for current. `LateStreamTest.norANewSessionsPasswordAsWrong` failed before, at both.
+A desk, whose second check comes after half a second, no longer takes a replica that lags by as much for current.
+`LateStreamTest.norANewSessionsPasswordAsWrong`, `norASessionAsDisabledThatHasBeenEnabledAgain` and `LoginTest.aLateRelayDoesNotMakeANewSessionsPasswordWrong` failed before.
 
 **`halt` failed while the risk replicas were over 2 s behind,** since it looks the symbol up by a query. The fix had caused this. A symbol's ID never changes, so commands now ask for those in an answer of any age (`LateStreamTest.unlessItAsksForAnyAge`).

@@ -116,14 +116,14 @@ class LateStreamTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"QUERIES, 400", "FEEDS, 800", "QUERIES, 1500", "ORDERS, 800"})
+    @CsvSource({"QUERIES, 400", "FEEDS, 800", "QUERIES, 1500"})
     void norANewSessionsPasswordAsWrong(NodeRole role, int lagMillis) {
         delayLittleByLittle(node -> node.is(NodeRole.RELAY), lagMillis);
         venue.scheduler.runFor(SECONDS.toNanos(2));
         new Listings(venue.scheduler, venue.clients::operate).admit(NEW_SESSION);
         venue.scheduler.runFor(MILLISECONDS.toNanos(100));
 
-        assertThat(new Reader(role, NEW_SESSION).refusals).noneMatch(reason -> reason.contains("wrong"));
+        assertThat(new Reader(role, NEW_SESSION).refusals).isEmpty();
     }
 
     @ParameterizedTest

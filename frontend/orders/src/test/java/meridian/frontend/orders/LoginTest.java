@@ -236,6 +236,21 @@ class LoginTest {
     }
 
     @Test
+    void aLateRelayDoesNotMakeANewSessionsPasswordWrong() {
+        venue.replicas().forEach(replica -> {
+            replica.relayIsLate = true;
+            replica.lagNanos = 800_000_000;
+        });
+        venue.runMillis(2_000);
+        venue.openSession(99);
+
+        BareClient client = loggedIn(venue, 1, 99, 0);
+        venue.runMillis(600);
+
+        assertThat(client.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
+    }
+
+    @Test
     void aSessionTooNewForALaggingFrontEndIsNotToldThatItsPasswordIsWrong() {
         venue.holdBackReplicasOf(1);
         venue.openSession(99);

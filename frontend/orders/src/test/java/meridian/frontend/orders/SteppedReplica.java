@@ -45,6 +45,9 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     final RiskLag riskLag = new RiskLag();
     boolean cutFromStream;
     long lagNanos;
+    /** The lag is then its relay's, and so it seems current. */
+    boolean relayIsLate;
+
     /** How many it can apply, if all are orders that it accepts. */
     int recordsPerCycle = Integer.MAX_VALUE;
 
@@ -211,7 +214,12 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
 
     @Override
     public boolean current() {
-        return !cutFromStream && lagNanos < CURRENT_WITHIN_NANOS;
+        return !cutFromStream && (relayIsLate || lagNanos < CURRENT_WITHIN_NANOS);
+    }
+
+    @Override
+    public long lagNanos() {
+        return lagNanos;
     }
 
     @Override
