@@ -26,6 +26,10 @@ That left a node that reaches no other from the action until it loses its disk. 
 A neighbour's copy counts only in a cluster that has no other machine. The actions that bring a quorum back need other nodes to answer in any case, except `readdress`, so copies also go to the addresses in the cluster file as it is on the disk.
 The note of a refused action is still sequenced later, like that of any other that was asked for and failed.
 
+A tester of that fix found that a script which kept trying a refused command filled the 1,024 places at every keeper, after which `override` and `put-back` were refused too.
+A keeper that is full now drops the earlier of two copies with the same operator and words. The node's own disk still has both. `aCommandThatWasTriedOverAndOverLeavesRoomForAnother` failed first.
+After 1,024 different commands in one outage, the operator has to move copies out of a keeper's `action-copies/`, as the refusal says.
+
 ## Test
 `NodeActionsTest`, `RewindTest`, `LostMajorityTest.aRelayThatStartsAmongRemovedMembersIsNotReady` and `DeletionOrderTest`, which all failed before. There are no reproductions.
 `NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum` failed before the copies were made. `ActionCopiesTest` has them with keys, and who may hand one back.

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -81,8 +82,9 @@ public final class ActionCopies {
         Note note = recorder.record(operator, action);
         await(note.sequenced(), SEQUENCE_PATIENCE_MILLIS);
         if (!note.sequenced().isDone() && !copy(note)) {
-            throw new OperatorException("nothing was done, since no other machine could be given the record of it."
-                    + " Start a sequencer, relay or replica on one, or mend the way there");
+            throw new OperatorException(
+                    "nothing was done, since no other machine could be given the record of it."
+                            + " Start a sequencer, relay or replica on one, mend the way there, or make room in its action-copies/");
         }
     }
 
@@ -154,12 +156,29 @@ public final class ActionCopies {
     private synchronized Object keep(String owner, Map<String, String> parameters) throws IOException {
         byte[] note = noteIn(parameters);
         int ownerId = named(owner).id();
-        if (kept().filter(file -> ownerOf(file) == ownerId).count() >= MOST_KEPT_FOR_EACH) {
+        List<File> copies = kept().filter(file -> ownerOf(file) == ownerId).toList();
+        if (copies.size() >= MOST_KEPT_FOR_EACH && !dropARepeat(copies)) {
             throw new OperatorException("it keeps too many notes of " + owner + " already");
         }
         ActionRecorder.save(directory.resolve(ownerId + "_" + ActionRecorder.requestedAt(note)), note);
         startHandingBack();
         return Map.of();
+    }
+
+    /** A script that keeps trying a command through an outage must not shut out the one that ends it. The later of two stays. */
+    private static boolean dropARepeat(List<File> oldestFirst) {
+        Map<String, File> byWording = new HashMap<>();
+        for (File copy : oldestFirst) {
+            try {
+                File earlier = byWording.put(ActionRecorder.wording(Files.readAllBytes(copy.toPath())), copy);
+                if (earlier != null) {
+                    return earlier.delete();
+                }
+            } catch (IOException | IllegalArgumentException goneOrCutShort) {
+                continue;
+            }
+        }
+        return false;
     }
 
     private void startHandingBack() {

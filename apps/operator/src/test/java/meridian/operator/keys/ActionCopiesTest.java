@@ -137,6 +137,23 @@ class ActionCopiesTest {
         KeyedVenue.await("the note to be back", () -> hasItsNote(frontEnd));
     }
 
+    @Test
+    void aCommandThatWasTriedOverAndOverLeavesRoomForAnother() throws IOException {
+        relay = start("relay-1");
+        drain();
+        Path copies = relay.config().directory().resolve("action-copies");
+        Path first = copies.resolve(filesIn(relay, "action-copies").get(0));
+        for (int repeat = 1; repeat < 1_024; repeat++) {
+            Files.copy(first, copies.resolve(frontEnd.config().id() + "_" + repeat));
+        }
+
+        new AdminClient(cluster.keys()).action(frontEnd.config(), "drain", Map.of("on", false));
+
+        assertThat(drains).hasValue(2);
+        assertThat(filesIn(relay, "action-copies")).hasSize(1_024);
+        assertThat(first).as("the newest of the repeats").exists();
+    }
+
     /** The other machine is known only from the file on the disk, as it is before {@code readdress}. */
     @Test
     void aCopyOnItsOwnMachineIsNotEnoughWhereThereIsAnother() throws IOException {
