@@ -52,3 +52,5 @@ The others are told all at once, and one that fails, or takes 10 s, counts as si
 `drain --undo` of a node that is down now succeeds, and says that the node does not answer.
 
 `aClaimEndsAlthoughAnotherNodeWasSilentJustThen`, `aDrainGoesOnWithoutANodeThatStopsJustAsItIsTold` and `theDrainOfANodeThatIsDownCanBeUndoneAndStaysSo` failed first. The cost is up to 4 kB more in each node's status.
+
+A tester of that fix found that `drain --undo` called a front end back in service although it had refused the withdrawal, and stayed closed. The command now fails then: `aFrontEndThatStaysClosedIsNotSaidToBeBackInService` failed first.

@@ -243,36 +243,55 @@ class MaintenanceTest {
     /** That one answers until it is first told to do something. */
     @Test
     void aDrainGoesOnWithoutANodeThatStopsJustAsItIsTold() throws IOException {
-        NodeConfig bystander = cluster.cluster().node("snapshotter-1");
-        byte[] status = cluster.cluster().status(bystander).json().toString().getBytes(UTF_8);
-        AtomicBoolean stopped = new AtomicBoolean();
+        Shell.Result drain = besideOneThatDoesNothing("snapshotter-1", true, "drain matching-3");
+
+        assertThat(drain.status()).as(drain.output()).isZero();
+        assertThat(refusal("ready-to-stop matching-2")).contains("matching-3: has been drained");
+    }
+
+    @Test
+    void aFrontEndThatStaysClosedIsNotSaidToBeBackInService() throws IOException {
+        succeed("drain orders-1");
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Shell.Result undo = besideOneThatDoesNothing("orders-1", false, "drain --undo orders-1");
+            assertThat(undo.output()).doesNotContain("back in service");
+            assertThat(undo.status()).isNotZero();
+        }
+
+        succeed("drain --undo orders-1");
+        succeed("await-ready orders-1");
+    }
+
+    /** Gives a command while a stand-in for that node repeats its present status, and hangs up on every action. */
+    private Shell.Result besideOneThatDoesNothing(String name, boolean stopsWhenTold, String command)
+            throws IOException {
+        NodeConfig node = cluster.cluster().node(name);
+        byte[] status = cluster.cluster().status(node).json().toString().getBytes(UTF_8);
+        AtomicBoolean told = new AtomicBoolean();
         HttpServer standIn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         standIn.createContext("/", exchange -> {
             try (exchange) {
-                stopped.compareAndSet(false, exchange.getRequestMethod().equals("POST"));
-                if (!stopped.get()) {
+                if (exchange.getRequestMethod().equals("POST")) {
+                    told.set(true);
+                } else if (!(stopsWhenTold && told.get())) {
                     exchange.sendResponseHeaders(200, status.length);
                     exchange.getResponseBody().write(status);
                 }
             }
         });
         standIn.start();
-        int port = bystander.port()
-                + standIn.getAddress().getPort()
-                - bystander.adminAddress().getPort();
         try {
-            Shell.succeed(
-                    Files.writeString(
-                            cluster.directory().resolve("other.toml"),
-                            Files.readString(cluster.clusterFile())
-                                    .replace("port = " + bystander.port() + "\n", "port = " + port + "\n")),
-                    "drain matching-3");
+            String file = Files.readString(cluster.clusterFile())
+                    .replace(
+                            "port = " + node.port() + "\n",
+                            "port = " + standIn.getAddress().getPort() + "\n");
+            Shell.Result result = Shell.on(Files.writeString(cluster.directory().resolve("other.toml"), file), command);
+            assertThat(told).as(result.output()).isTrue();
+            return result;
         } finally {
             standIn.stop(0);
         }
-
-        assertThat(stopped).isTrue();
-        assertThat(refusal("ready-to-stop matching-2")).contains("matching-3: has been drained");
     }
 
     @Test

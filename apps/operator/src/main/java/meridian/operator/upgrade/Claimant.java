@@ -62,20 +62,31 @@ record Claimant(Cluster cluster) {
                 .filter(keeper -> StopClaims.keptBy(keeper, node).contains(by))
                 .toList();
         boolean ended = tellOthers(keepers, node, StopClaims.WITHDRAW_ANOTHER, by) || endedEarlier;
-        if (keepers.contains(claimed)
-                && tell(node, StopClaims.WITHDRAW, Map.of(StopClaims.BY, by)).join()) {
-            ended = true;
-            reopen(node);
+        if (keepers.contains(claimed)) {
+            boolean withdrawn =
+                    tell(node, StopClaims.WITHDRAW, Map.of(StopClaims.BY, by)).join();
+            ended |= withdrawn;
+            // Clearing away an old copy must not fail a command that is about another node.
+            if (withdrawn || !endedEarlier) {
+                reopen(node, by::equals);
+            }
         }
         if (!ended) {
             throw new OperatorException("no node that has the claim on " + node.name() + " would withdraw it");
         }
     }
 
-    /** Has a front end take sessions again, unless another claim stands. */
-    void reopen(NodeConfig node) {
-        if (node.has(NodeRole.ORDERS) && !StopClaims.awaitsRestart(cluster.status(node))) {
+    /** Has a front end take sessions again, unless another claim stands. Throws if it has kept one that it should have withdrawn. */
+    void reopen(NodeConfig node, Predicate<String> withdrawn) {
+        if (!node.has(NodeRole.ORDERS)) {
+            return;
+        }
+        NodeStatus own = cluster.status(node);
+        if (!StopClaims.awaitsRestart(own)) {
             cluster.action(node, "drain", Map.of("on", false));
+        } else if (StopClaims.keptBy(own, node).stream().anyMatch(withdrawn)) {
+            throw new OperatorException(
+                    node.name() + " is still closed; repeat 'meridian drain --undo' when it reaches the other nodes");
         }
     }
 

@@ -79,7 +79,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
         }
         claimant().end(claims::contains);
         if (answered) {
-            claimant().reopen(node);
+            claimant().reopen(node, any -> true);
         }
         return answered;
     }
