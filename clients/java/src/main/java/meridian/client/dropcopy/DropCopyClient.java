@@ -43,7 +43,12 @@ public final class DropCopyClient extends ReplicaConnection {
     private long lastSent;
     private long next;
 
-    /** @param nextNumber 1 for a new clearing session */
+    /**
+     * For a program without a name. The venue cannot know that it is the only reader, and so takes each start for another. After a restart
+     * it therefore keeps the session's reports for a day, which a program spares it by giving a name.
+     *
+     * @param nextNumber 1 for a new clearing session
+     */
     public DropCopyClient(
             ClientNetwork network,
             Clock clock,
@@ -57,15 +62,13 @@ public final class DropCopyClient extends ReplicaConnection {
                 clock,
                 replicas,
                 clearingSessionId,
-                Integer.toString(clearingSessionId),
+                "%d-%016x".formatted(clearingSessionId, 31 * clock.epochNanos() + clock.nanoTime()),
                 password,
                 nextNumber,
                 listener);
     }
 
     /**
-     * For one of several programs that read the same session.
-     *
      * @param senderCompId this program's own, and the same at each start, so that the venue keeps what it lacks though the others have it
      */
     public DropCopyClient(

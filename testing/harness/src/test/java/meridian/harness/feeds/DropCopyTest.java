@@ -163,6 +163,15 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
+    void soDoesEachProgramThatHasGivenNoName() {
+        newsOfAClientWith(PASSWORD);
+        newsOfAClientWith(PASSWORD);
+        venue.run(20_000);
+
+        assertThat(venue.deliveredToEngine).hasSize(2);
+    }
+
+    @Test
     void butNothingThatAFirmWhichOnlySendsHeartbeatsHasNotRead() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
         firm.stay(41, false);
