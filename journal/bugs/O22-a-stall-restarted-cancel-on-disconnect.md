@@ -17,11 +17,13 @@ After a gap in venue time, everybody's silence was counted from the gap, since l
 An outage of any length no longer excuses a front end that had already been silent for a quarter of the timeout, while the venue ran and another was heard. For the rest, a short outage adds only what
 it takes to leave them half the timeout after its end. A long one still begins their count afresh.
 
+A tester of that fix found that a stream which reached the replicas late passed for an outage too, since the gap was measured between two looks at the core. The core now notes the gaps between its records, outside its state (`RecentStarts`).
+
 So the 3 s are exceeded only for a front end that cannot be told from a live one: by up to 1.5 s after a short outage, and 3 s after a long one.
 
 ## Test
 
-`FrontEndFaultTest.andThoseOfOneThatHadDiedBeforeAnOutage` and the case after it, which failed before. `butAnOutageThatBeginsWithNobodyBeingHeardCancelsNothing` and `butNotThoseOfOneThatIsSlowToFindTheNewLeader` hold the other side.
+`FrontEndFaultTest.andThoseOfOneThatHadDiedBeforeAnOutage` and the two cases after it, which failed before. `butAnOutageThatBeginsWithNobodyBeingHeardCancelsNothing` and `butNotThoseOfOneThatIsSlowToFindTheNewLeader` hold the other side.
 On real processes the orders now went after 3.3 s, twice. The stall had lasted past the 3 s, and orders that had waited through it were sequenced ahead of the logouts.
 
 ## Cost

@@ -73,6 +73,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         state.venue.beginRecord(sequence, timeNanos);
         long gapNanos = timeNanos - state.venue.lastTimeNanos();
         state.nodes.onTimePassed(gapNanos);
+        recentStarts().onTimePassed(gapNanos, timeNanos);
         trading.indexPrices().onTimePassed(gapNanos);
         input.load(kind, writerId, payload, offset, length);
         input.begin(chain);
@@ -188,6 +189,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         Core core = new Core(state, Snapshot.read(state.store, in), handler);
         core.trading.margin().refreshAll();
         core.recentStarts().findHolders();
+        core.recentStarts().onTimePassed(Long.MAX_VALUE, core.timeNanos());
         return core;
     }
 

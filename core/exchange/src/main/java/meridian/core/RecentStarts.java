@@ -22,6 +22,14 @@ public final class RecentStarts {
     /** @param nanos the venue time of its newest announcement, or else of its first login */
     public record Heard(int nodeId, int incarnation, long nanos) {}
 
+    /** The leader ticks every 100 ms, so a longer gap between records means that nobody could be heard for a while. */
+    private static final long OUTAGE_NANOS = 600_000_000;
+
+    private static final int OUTAGES_KEPT = 16;
+
+    /** Its length is {@code Long.MAX_VALUE} for the time before this copy was loaded. */
+    public record Outage(long lengthNanos, long endNanos) {}
+
     private static final class Start {
         long key;
         long heardNanos = NOT_HEARD;
@@ -31,11 +39,26 @@ public final class RecentStarts {
     /** So that finding one allocates nothing. */
     private final Start sought = new Start();
 
+    private List<Outage> outages = List.of();
     private TreeMap<Start, Start> starts = new TreeMap<>(BY_KEY);
     private int limit = SPARE;
 
     RecentStarts(Logins logins) {
         this.logins = logins;
+    }
+
+    void onTimePassed(long gapNanos, long nowNanos) {
+        if (gapNanos > OUTAGE_NANOS) {
+            List<Outage> kept =
+                    new ArrayList<>(outages.subList(outages.size() == OUTAGES_KEPT ? 1 : 0, outages.size()));
+            kept.add(new Outage(gapNanos, nowNanos));
+            outages = List.copyOf(kept);
+        }
+    }
+
+    /** The last few, oldest first. Whoever looks now and then cannot tell them from records that have reached it late. */
+    public List<Outage> outages() {
+        return outages;
     }
 
     void onAnnouncement(int nodeId, int incarnation, long nowNanos) {

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import meridian.core.Core;
+import meridian.core.RecentStarts.Outage;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -24,9 +26,6 @@ import org.agrona.collections.Int2IntHashMap;
 final class AbandonedSessions {
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     private static final long HURRIED_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-    /** The leader ticks every 100 ms, so a longer jump in venue time means that nobody could be heard for a while. */
-    private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(600);
-
     private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
 
     /** Looks are hurried when this much of a front end's timeout is left. */
@@ -46,7 +45,7 @@ final class AbandonedSessions {
     }
 
     /** What the core held at one moment: the newest announcement of each recent start. */
-    private record Look(long venueNanos, Map<Start, Long> announced) {}
+    private record Look(long venueNanos, Map<Start, Long> announced, List<Outage> outages) {}
 
     /** A start that was already silent when an outage began, and the time from which its silence was then being counted. */
     private record Doubt(long aliveNanos, long countedFromNanos) {}
@@ -76,9 +75,6 @@ final class AbandonedSessions {
     private long steadySinceVenueNanos;
     /** No silence is counted from before this, because of an outage. */
     private long excusedUntilVenueNanos;
-
-    /** A core that has just been loaded knows only one start of each node, so nobody is logged out until each could be heard. */
-    private boolean couldHearAll;
 
     AbandonedSessions(ReplicaContext replica) {
         this.replica = replica;
@@ -124,20 +120,16 @@ final class AbandonedSessions {
                 .filter(Objects::nonNull)
                 .forEach(node ->
                         announced.merge(new Start(node.id(), node.incarnation()), node.lastAliveNanos(), Math::max));
-        return new Look(core.timeNanos(), announced);
+        return new Look(core.timeNanos(), announced, core.recentStarts().outages());
     }
 
     /** An answer comes at its place in the output, so it knows the start of every login that has been seen. */
     private void review(Look look) {
         looking = false;
-        long gapNanos = look.venueNanos() - venueNanos;
-        if (gapNanos > OUTAGE_NANOS) {
-            doubtThoseAlreadySilent();
-            steadySinceVenueNanos = look.venueNanos();
-            // A machine that dies may have had the leader too. An election still leaves the living half the timeout to
-            // be heard in.
-            long countedNanos = gapNanos > timeoutNanos / 2 ? 0 : timeoutNanos / 2;
-            excusedUntilVenueNanos = Math.max(excusedUntilVenueNanos, look.venueNanos() - countedNanos);
+        for (Outage outage : look.outages()) {
+            if (outage.endNanos() > steadySinceVenueNanos) {
+                onOutage(outage);
+            }
         }
         tickedNanos = look.venueNanos() == venueNanos ? tickedNanos : lookedNanos;
         venueNanos = look.venueNanos();
@@ -150,16 +142,27 @@ final class AbandonedSessions {
         present.entrySet().removeIf(heard -> isSilent(heard.getKey(), heard.getValue()));
         doubts.keySet().retainAll(look.announced().keySet());
         comebacks.keySet().retainAll(present.keySet());
-        couldHearAll |= nanosSince(excusedUntilVenueNanos) > timeoutNanos - SEQUENCING_NANOS;
+        // A core that has just been loaded knows only one start of each node. The others must have had time to be
+        // heard.
+        boolean couldHearAll = nanosSince(excusedUntilVenueNanos) > timeoutNanos - SEQUENCING_NANOS;
         hurries = replica.current()
                 && present.entrySet().stream()
                         .anyMatch(heard -> silenceNanos(heard.getKey(), heard.getValue()) > timeoutNanos - HURRY_NANOS);
-        if (couldHearAll && replica.current()) {
+        if (replica.current()) {
             held.keySet().stream()
                     .filter(start -> !present.containsKey(start))
+                    .filter(start -> couldHearAll || look.announced().containsKey(start))
                     .toList()
                     .forEach(this::logOutAll);
         }
+    }
+
+    /** A machine that dies may have had the leader too. An election still leaves the living half the timeout to be heard in. */
+    private void onOutage(Outage outage) {
+        doubtThoseAlreadySilent();
+        steadySinceVenueNanos = outage.endNanos();
+        long countedNanos = outage.lengthNanos() > timeoutNanos / 2 ? 0 : timeoutNanos / 2;
+        excusedUntilVenueNanos = Math.max(excusedUntilVenueNanos, outage.endNanos() - countedNanos);
     }
 
     /**

@@ -314,6 +314,19 @@ class FrontEndFaultTest {
     }
 
     @Test
+    void norDoesAStreamThatIsMerelyLate() {
+        withARestingOrder();
+        venue.runMillis(4_000);
+        venue.frontEnd(1).kill();
+        venue.replicas().forEach(replica -> replica.cutFromStream = true);
+        venue.runMillis(2_000);
+        venue.replicas().forEach(replica -> replica.cutFromStream = false);
+        venue.runMillis(1_000);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    @Test
     void norDoesOneStallAfterAnotherPutThatOff() {
         withARestingOrder();
         venue.runMillis(4_000);
