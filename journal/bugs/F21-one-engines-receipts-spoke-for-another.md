@@ -18,13 +18,13 @@ The archive kept one run of delivered numbers for each session, and took the new
 Each run names its engine, by a checksum of the SenderCompID, and a report is dropped early only if every engine of the session has it (`Engines`). A front end also reports an engine that has given no receipt, or has already left.
 A snapshotter keeps the engines on its disk, so that a restart does not forget one that is away. `DropCopyClient` can be given a SenderCompID. A tester found that programs which gave none all had the same, and still lost reports, so each now makes up its own when it starts.
 
-Connections with the same SenderCompID are one FIX session, and so one engine. An engine counts from the first round of reports after its first Logon, which is within 20 s. A snapshotter that has lost its disk knows only those
-that it has heard of since, while the other goes on keeping what the rest lack.
+Connections with the same SenderCompID are one FIX session, and so one engine. An engine is reported as its Logon is answered, since a tester lost one whose front end died before the first round. A snapshotter knows only those
+that it has heard of while it ran, and on this disk, while the other goes on keeping what the rest lack.
 
 ## Test
 
 In `UndeliveredOutputTest`, `aReportStaysUntilEachOfTheFirmsEnginesHasIt` and the two cases after it failed while the archive took all engines for one.
-`DropCopyTest.eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt` has the front end's part, and the case after it the library's. Both failed before.
+`DropCopyTest.eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt` has the front end's part, with the two cases after it. All failed before.
 
 ## Cost
 

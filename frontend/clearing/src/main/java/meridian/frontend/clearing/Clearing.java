@@ -132,6 +132,12 @@ public final class Clearing extends FrontEnd {
         return firm;
     }
 
+    /** The next round may never come, if this process dies. */
+    void reportEngine(Firm firm, int engine) {
+        delivered.add(firm.sessionId, engine, 0, 0);
+        delivered.send();
+    }
+
     void onRejected(Firm firm, long msgSeqNum, boolean forGood) {
         reportsRejected.incrementAndGet();
         tell(forGood ? "report_refused" : "report_rejected", firm, "rejected message " + msgSeqNum);

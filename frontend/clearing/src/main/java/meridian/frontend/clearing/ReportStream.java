@@ -298,6 +298,7 @@ final class ReportStream {
         }
         sentFrom = loggedOnInEarlierEra ? highestSent + 1 : highestSent;
         receipts.onLogon(sentFrom, highestSent);
+        clearing.reportEngine(firm, logon.engine());
         cursor.seek(highestSent + 1);
         long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
         if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {

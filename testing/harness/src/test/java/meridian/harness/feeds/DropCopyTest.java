@@ -163,6 +163,15 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
+    void evenIfItsFrontEndDiesBeforeTheFirstRound() {
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");
+        venue.run(100);
+        venue.restartFrontEnds();
+
+        assertThat(venue.deliveredToEngine).hasSize(1);
+    }
+
+    @Test
     void soDoesEachProgramThatHasGivenNoName() {
         newsOfAClientWith(PASSWORD);
         newsOfAClientWith(PASSWORD);
