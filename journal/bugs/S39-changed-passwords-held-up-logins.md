@@ -24,3 +24,7 @@ A program that gives many clients slow hashes of its own making brings the troub
 ## Cost
 
 Two new messages. `change-password` makes one more login and a query, and waits 10 s longer while no query is answered.
+
+## Review
+
+A tester found that the command now crashed in a cluster with no front end for queries. That counts as no answer: `MaintenanceTest.aPasswordCanBeChangedAlthoughTheClusterHasNoFrontEndForQueries` failed first.

@@ -263,6 +263,14 @@ class MaintenanceTest {
         succeed("await-ready orders-1");
     }
 
+    @Test
+    void aPasswordCanBeChangedAlthoughTheClusterHasNoFrontEndForQueries() {
+        succeed("open-account 7");
+        succeed("open-session 7 --account 7");
+
+        assertThat(succeed("change-password 7")).contains("is not known", "has a new password");
+    }
+
     /** Gives a command while a stand-in for that node repeats its present status, and hangs up on every action. */
     private Shell.Result besideOneThatDoesNothing(String name, boolean stopsWhenTold, String command)
             throws IOException {

@@ -59,6 +59,9 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
     }
 
     public <T> T query(Function<QueryClient, T> question) {
+        if (cluster.addresses(NodeRole.RISK).isEmpty()) {
+            throw new OperatorException("the cluster file has no front end for queries");
+        }
         try (Network network = newNetwork();
                 QueryClient client = new QueryClient(
                         network, Clock.SYSTEM, cluster.addresses(NodeRole.RISK), sessionId, password())) {

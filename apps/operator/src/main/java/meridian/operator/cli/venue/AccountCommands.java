@@ -1,6 +1,7 @@
 package meridian.operator.cli.venue;
 
 import meridian.client.query.QueryException;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.NewPassword;
 import meridian.protocol.Credential;
@@ -116,7 +117,7 @@ public final class AccountCommands {
             long now = venue().presentSequence();
             try {
                 return venue().query(client -> client.atLeast(now).sessionKind(changedSessionId));
-            } catch (QueryException unknown) {
+            } catch (QueryException | OperatorException unknown) {
                 out().printf(
                                 "The kind of session %d is not known (%s), so it gets an operator's slow hash. If it is a client's, change it again later.%n",
                                 changedSessionId, unknown.getMessage());
