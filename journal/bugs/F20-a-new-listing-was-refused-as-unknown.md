@@ -39,3 +39,6 @@ A desk, whose second check comes after half a second, no longer takes a replica 
 `LateStreamTest.norANewSessionsPasswordAsWrong`, `norASessionAsDisabledThatHasBeenEnabledAgain` and `LoginTest.aLateRelayDoesNotMakeANewSessionsPasswordWrong` failed before.
 
 **`halt` failed while the risk replicas were over 2 s behind,** since it looks the symbol up by a query. The fix had caused this. A symbol's ID never changes, so commands now ask for those in an answer of any age (`LateStreamTest.unlessItAsksForAnyAge`).
+`set-index` does not, since it also tells what the index is. It fails while they are so far behind, and sends nothing.
+
+While a refusal waited, only the nearer replica's word of its lag was heard, and that one may not know it. `LateStreamTest.aWrongLoginIsStillRefusedIfTheNearerReplicaCannotTellItsLag` failed before.

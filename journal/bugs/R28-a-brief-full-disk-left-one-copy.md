@@ -24,7 +24,7 @@ The marks stay while the disk is short, or a disk that is too small would never 
 
 ## Cost
 
-A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not all fit, the oldest is dropped again.
+A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not all fit, the oldest is dropped again. Room is looked at once a second, so a replay that writes half of the reserve in that time can fill the disk and stop its node, as once with a reserve of 10 MB.
 While every snapshotter's disk is full at once, such output is still `gone`, and for good if the stream drops its records meanwhile.
 
 ## Review

@@ -138,6 +138,20 @@ class LateStreamTest {
         assertThat(new Reader(role, NEW_SESSION).refusals).isEmpty();
     }
 
+    /** A refusal waits for word of the lag, which is then asked for faster than the only replica that knows it can answer. */
+    @Test
+    void aWrongLoginIsStillRefusedIfTheNearerReplicaCannotTellItsLag() {
+        List<Machine> risk = venue.machines(node -> node.is(NodeRole.RISK));
+        risk.get(0).process().kill();
+        delay(risk.get(0)::equals, 60_000);
+        risk.get(0).start();
+        venue.machines(node -> node.is(NodeRole.QUERIES))
+                .forEach(node -> node.host().delayArrivals(risk.get(1).host(), MILLISECONDS.toNanos(120)));
+        venue.scheduler.runFor(SECONDS.toNanos(5));
+
+        assertThat(new Reader(NodeRole.QUERIES, NEW_SESSION).refusals).containsExactly("wrong session or password");
+    }
+
     @Test
     void noReplicaIsReadyThen() {
         delayLittleByLittle(node -> node.is(NodeRole.RELAY), 3_000);

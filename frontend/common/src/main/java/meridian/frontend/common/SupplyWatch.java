@@ -110,21 +110,19 @@ final class SupplyWatch {
     private final class Probe implements Asker {
         private final long askedAtNanos = probedAtNanos;
 
+        /** Hurried probes overlap, or only the nearer replica would ever be heard. */
         @Override
         public boolean isWanted() {
-            return askedAtNanos == probedAtNanos;
+            return probedAtNanos - askedAtNanos < PROBE_INTERVAL_NANOS;
         }
 
         @Override
         public void onAnswer(DirectBuffer answer, int offset, int length) {
-            if (!isWanted()) {
-                return;
-            }
-            probing = false;
+            probing &= askedAtNanos != probedAtNanos;
             Lag lag = Lag.decode(answer, offset);
             upToDateAsOfNanos += Math.max(0, askedAtNanos - lag.nanos() - upToDateAsOfNanos);
             if (lag.current() && lag.nanos() < FrontEnd.MAX_LAG_NANOS) {
-                currentAtNanos = askedAtNanos;
+                currentAtNanos += Math.max(0, askedAtNanos - currentAtNanos);
             }
         }
     }

@@ -24,7 +24,7 @@ public final class SetIndexCommand extends OperatorCommand {
 
     @Override
     public Integer call() {
-        Instrument instrument = Catalogue.lookUp(venue(), listed -> listed.instrument(symbol));
+        Instrument instrument = Catalogue.of(venue()).instrument(symbol);
         long units = Decimals.parse(price, instrument.priceDecimals());
         String index = Catalogue.price(instrument, instrument.indexPrice());
         String suspect =
