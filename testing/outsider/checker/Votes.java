@@ -14,8 +14,7 @@ final class Votes implements Prices {
         /** The last words of the sound feeds. */
         Word earlier, later;
         int laterSession;
-        /** The third feed has spoken alone for no longer than `alone`. */
-        long price = Market.MID, newest, lastArrival, alone;
+        long price = Market.MID, newest;
     }
 
     private final Checker checker;
@@ -38,15 +37,13 @@ final class Votes implements Prices {
         if (!sound && refused) checker.findings.count("prices of the third feed refused", 1);
         if (!tooOld) hear(index, session, new Word(price, Math.min(observed, now), now));
         index.price = mark;
-        if (index.earlier == null || index.alone > WAIT) return;
+        if (index.earlier == null) return;
         long low = Math.min(index.earlier.price, index.later.price), high = Math.max(index.earlier.price, index.later.price);
         if (mark > Math.max(before, high) || mark < Math.min(before, low)) report("wrong-mark", request, outcome, mark);
         if (index.later.arrived - index.earlier.arrived <= WAIT && (mark < low || mark > high)) report("index-held", request, outcome, mark);
     }
 
     private static void hear(Index index, int session, Word word) {
-        index.alone = session == Market.THIRD_FEED ? index.alone + Math.min(PERIOD, word.arrived - index.lastArrival) : 0;
-        index.lastArrival = word.arrived;
         index.newest = Math.max(index.newest, word.observed);
         if (session == Market.THIRD_FEED) return;
         if (session != index.laterSession) index.earlier = index.later;

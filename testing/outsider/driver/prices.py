@@ -40,3 +40,15 @@ def feed_is_late_as_the_leader_pauses(trial, cluster, network):
 @act("price-feeds")
 def feed_dies_with_a_risk_replica(trial, cluster, network):
     fall_with_a_feed(trial, "dead", lambda: cluster.kill([cluster.nodes["risk-a"]]))
+
+
+@act("price-feeds")
+def wrong_feed_is_heard_alone(trial, cluster, network):
+    """The index must stand still. It times out meanwhile, so nobody can be liquidated."""
+    with trial.window("deaf"):
+        trial.tell("feed halved")
+        trial.tell("sound-feeds off")
+        trial.hold(15)
+        trial.tell("sound-feeds on")
+        trial.hold(2)
+    trial.tell("feed any")
