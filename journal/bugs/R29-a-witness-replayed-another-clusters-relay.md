@@ -1,6 +1,6 @@
 # R29: A witness replayed the stream of another cluster's relay
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the tester who runs the outsider, with a whole machine on an earlier cluster's disks.
 
@@ -24,3 +24,15 @@ A relay is *vouched for* once it has taken a block from a majority of sequencers
 ## Cost
 
 After an outage in which all relays have restarted, a replica without files begins its replay only once there is a quorum, as one with files does. A relay's status has a new flag.
+
+## Review
+
+A tester of the fix, on real processes, gave one relay the disk of an earlier cluster that had got further. Such a relay cannot halt until the sequencers come as far. Its neighbour passed on its head, so no replica was ready.
+And when the sequence stood still for 2 s, the neighbour threw its own stream away and skipped to the foreign one.
+A relay now takes the head only from sequencers and vouched relays, never skips beyond that head, and after a skip takes its first block only from them.
+`RelayFaultTest.aSoundRelayNeitherSkipsToAForeignOneThatIsAheadNorPassesOnItsHead` failed before.
+
+## Still open
+
+The tools of history read any relay, so while one has another cluster's disk, `replay` can print that cluster's records (`RelayFaultTest.norDoesAReaderOfHistoryTakeItsRecords`).
+Such a relay says that it is ready until the sequencers come as far as it has.

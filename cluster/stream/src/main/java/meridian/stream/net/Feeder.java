@@ -122,6 +122,17 @@ public final class Feeder implements AutoCloseable {
         return head;
     }
 
+    /** The same among the relays that are {@linkplain Standing#isVouchedFor vouched for}. */
+    public long vouchedHead(long nowNanos) {
+        long head = 0;
+        for (Source source : sources) {
+            if (source.isAlive(nowNanos) && source.isVouchedFor()) {
+                head = Math.max(head, source.lastSequence());
+            }
+        }
+        return head;
+    }
+
     /** The first number from the given one on that a live source has, or {@code Long.MAX_VALUE}. */
     public long firstAvailable(long sequence, long nowNanos) {
         long first = Long.MAX_VALUE;
@@ -134,11 +145,11 @@ public final class Feeder implements AutoCloseable {
         return first;
     }
 
-    /** The newest retain-from that a live source has seen. */
+    /** The newest retain-from that a live relay has seen, if it is vouched for. */
     public long retainFrom(long nowNanos) {
         long retainFrom = 0;
         for (Source source : sources) {
-            if (source.isAlive(nowNanos)) {
+            if (source.isAlive(nowNanos) && source.isVouchedFor()) {
                 retainFrom = Math.max(retainFrom, source.retainFrom());
             }
         }

@@ -110,7 +110,8 @@ final class Upstream implements Standing, AutoCloseable {
             return block;
         }
         block = relays.blockAt(nextSequence, nowNanos);
-        if (block != null && !fits(block)) {
+        boolean skips = nextSequence > log.lastSequence() + 1;
+        if (block != null && (!fits(block) || (skips && !relays.sourceIsVouchedFor()))) {
             // One of us is wrong. If we are, we starve, ask the sequencers, and find out.
             relays.distrust(nowNanos);
             return null;
@@ -142,7 +143,7 @@ final class Upstream implements Standing, AutoCloseable {
         } else {
             sequencers.close();
         }
-        head = Math.max(relays.head(nowNanos), sequencers.head(nowNanos));
+        head = Math.max(relays.vouchedHead(nowNanos), sequencers.head(nowNanos));
         reviewMajority(nowNanos);
     }
 
@@ -181,11 +182,11 @@ final class Upstream implements Standing, AutoCloseable {
         return nowNanos - detourUntilNanos < 0;
     }
 
-    /** Gives up on history only if snapshots stand in for it, or if no sequencer is left to wait for. */
+    /** Gives up on history only if snapshots stand in for it, or if no sequencer is left to wait for. Never beyond the true head. */
     private void skipWhatIsGone(long nowNanos) {
         long first = Math.min(
                 relays.firstAvailable(nextSequence, nowNanos), sequencers.firstAvailable(nextSequence, nowNanos));
-        if (first == nextSequence || first == Long.MAX_VALUE) {
+        if (first == nextSequence || first > Math.max(relays.vouchedHead(nowNanos), sequencers.head(nowNanos))) {
             return;
         }
         boolean released = first <= Math.max(relays.retainFrom(nowNanos), sequencers.retainFrom(nowNanos));

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import meridian.platform.Clock;
 import meridian.platform.NodeConfig;
 import meridian.platform.node.LiveNode;
 import meridian.stream.Disks;
@@ -19,9 +20,11 @@ import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.RelayConnection;
+import meridian.stream.net.StreamReader;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever happens to relays and their disks, a replica reads the true sequence, each record once. */
 class RelayFaultTest {
@@ -278,6 +281,61 @@ class RelayFaultTest {
             cluster.commit(3_000);
             cluster.awaitReplica();
         }
+    }
+
+    @Test
+    void aSoundRelayNeitherSkipsToAForeignOneThatIsAheadNorPassesOnItsHead() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            putAForeignRelayAhead(cluster);
+
+            for (int round = 0; round < 5; round++) {
+                cluster.expectReplicaStaysAt(1_000);
+            }
+
+            assertThat(cluster.number("relay-1", "sequence")).isEqualTo(1_000);
+            assertThat(cluster.tail().head()).isEqualTo(1_000);
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "R29: the tools of history read any relay", withExceptions = AssertionError.class)
+    void norDoesAReaderOfHistoryTakeItsRecords() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            putAForeignRelayAhead(cluster);
+            List<Long> read = new ArrayList<>();
+            try (var reader = new StreamReader(
+                    Clock.SYSTEM,
+                    cluster.network(),
+                    List.of(
+                            cluster.config("relay-1").peerAddress(),
+                            cluster.config("relay-2").peerAddress()),
+                    50_001,
+                    block -> read.add(block.firstSequence()))) {
+                long endNanos = System.nanoTime() + 30_000_000_000L;
+                cluster.await(
+                        "it has read, or long tried",
+                        () -> reader.doWork(System.nanoTime()) > 0 || System.nanoTime() - endNanos > 0);
+            }
+
+            assertThat(read).isEmpty();
+        }
+    }
+
+    /** It cannot halt, since the sequencers have not come as far as it begins. */
+    private static void putAForeignRelayAhead(StreamCluster cluster) {
+        cluster.commit(1_000);
+        cluster.awaitRelay("relay-1");
+        cluster.awaitReplica();
+        cluster.stop("relay-2");
+        IoUtil.delete(cluster.config("relay-2").directory().toFile(), false);
+        try (var node = LiveNode.embedded(cluster.node("relay-1").cluster(), "relay-2");
+                StreamLog foreign = StreamLog.open(node)) {
+            foreign.restartAfter(50_000, 7);
+            History.extend(foreign, 52_000, 0);
+        }
+        cluster.start("relay-2");
     }
 
     @Test
