@@ -30,6 +30,9 @@ Our first version still believed a feed that had spoken alone for 6 s, counted a
 went on but the front end stopped reading the busier, sound feeds. And after 50 s without a quorum, their backlogs took longer to clear than the wrong feed's. Each further sign would have had another hole:
 the core is a function of the sequence, and a wrong feed beside two that cannot be heard writes the same records as a sound one that has outlived them. A rule must believe both or neither, and we chose neither.
 
+A second tester robbed the fund at a new listing, where the wrong feed was the first to speak and so the only one. A feed that is one of three on any book is now alone on none: `BrokenFeedTest.norSetTheMarkOfANewListing`.
+The same tester disabled two sound feeds because they had dropped one book, which handed all the others to the wrong one. The runbook now has another step for that.
+
 The last of two feeds is still believed after 3 s, since two [cannot protect the fund](K12-a-wild-price-was-believed.md) anyway. That count starts again if the sequence has stood still, or the feed has paused for longer than is its habit.
 
 A price from the future discredits its own feed's last word, and ends the index only if no other feed has an opinion. If all clocks are ahead, as after an outage that the venue could not measure, the last of them still does.
@@ -57,4 +60,5 @@ so a short timeout can run out. An operator's price lasts only until two feeds h
 ## Still open
 
 When two price feeds of three have stopped, the index and liquidation stand still until one returns or an operator disables their sessions, and the whole move meanwhile counts as one, so the fund can lose.
-No rule can tell that from a wrong feed beside two that cannot be heard: `BrokenFeedTest.aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.
+Until all three have spoken on some book, the venue does not know of them, and has only the protection of one or two (K12).
+No rule can tell the first case from a wrong feed beside two that cannot be heard: `BrokenFeedTest.aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.

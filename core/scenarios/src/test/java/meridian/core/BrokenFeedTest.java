@@ -5,7 +5,9 @@ import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.function.IntConsumer;
+import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
 import meridian.core.fixture.RiskReplicas;
 import meridian.core.fixture.Sender;
@@ -251,6 +253,30 @@ class BrokenFeedTest {
         }
 
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 90 / 100);
+    }
+
+    @Test
+    void norSetTheMarkOfANewListing() throws IOException {
+        for (int feed = BROKEN; feed >= SOUND; feed--) {
+            price(feed, 100);
+        }
+        int listed = BOOK + 1;
+        send.listing(listed, InstrumentKind.Perpetual, 0, 100)
+                .quantityDecimals((short) 6)
+                .indexStepBps((short) 250);
+        send.request(Sender.OPERATOR);
+        assertThat(venue.rejection()).isNull();
+        Core restored = Cores.copy(venue.core);
+        venue.alsoTo(restored);
+
+        send.index(BROKEN, listed, 50, send.nowNanos());
+        send.index(BROKEN, listed, 50, send.nowNanos());
+        assertThat(venue.core.markPrice(listed)).isEqualTo(100);
+        assertThat(restored.stateHash()).isEqualTo(venue.core.stateHash());
+
+        send.index(SOUND, listed, 101, send.nowNanos());
+        send.index(ALSO_SOUND, listed, 101, send.nowNanos());
+        assertThat(venue.core.markPrice(listed)).isEqualTo(101);
     }
 
     @Test

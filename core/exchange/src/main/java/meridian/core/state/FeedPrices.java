@@ -35,6 +35,9 @@ public final class FeedPrices extends DenseTable {
     private static final Column STOOD_STILL = LAYOUT.unsigned("stoodStill", Layout.FLAG_BITS);
     private static final Column FRESH_STARTS = LAYOUT.unsigned("freshStarts", Byte.SIZE);
 
+    /** It changes no result, and spares a venue with one feed a look at every book for each price. */
+    private boolean anyHasHadThree;
+
     FeedPrices(Store store) {
         super(store, LAYOUT);
     }
@@ -67,6 +70,7 @@ public final class FeedPrices extends DenseTable {
             move(id, place - 1, place);
         }
         put(id, 0, session, price, observedNanos, nowNanos);
+        derive(id);
     }
 
     /** Only time in which the others could have been heard is held against them. */
@@ -92,7 +96,28 @@ public final class FeedPrices extends DenseTable {
      */
     public boolean isAlone(int id, int session) {
         long waitNanos = waitNanos(id, session);
-        return waitNanos == 0 || waitNanos == PERIOD_NANOS && get(id, ALONE) > waitNanos;
+        return (waitNanos == 0 || waitNanos == PERIOD_NANOS && get(id, ALONE) > waitNanos) && !isOneOfThree(session);
+    }
+
+    /** On any book, or it could set the mark of a new listing before the others had spoken there. */
+    private boolean isOneOfThree(int session) {
+        for (int id = 1; anyHasHadThree && id <= highestRow(); id++) {
+            for (int place = 0; place < PLACES && hasThree(id); place++) {
+                if (get(id, SESSION[place]) == session) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean hasThree(int id) {
+        return exists(id) && get(id, SESSION[PLACES - 1]) != 0;
+    }
+
+    @Override
+    protected void derive(int id) {
+        anyHasHadThree |= get(id, SESSION[PLACES - 1]) != 0;
     }
 
     /** For how long a word counts: a period for each other feed. */

@@ -177,6 +177,7 @@ final class Nodes {
         if (dice.oneIn(2)) {
             disableForAMoment.accept(dice.oneOf(World.SECOND_FEED, World.THIRD_FEED));
         }
+        movePrice(dice.pick(world.markets), 0);
         outliveTheOthers(market);
         disableForAMoment.accept(World.SECOND_FEED);
         disableForAMoment.accept(World.THIRD_FEED);

@@ -50,8 +50,12 @@ final class LastWords {
         }
     }
 
+    boolean hasAsOneOfThree(Session feed) {
+        return words.size() == 3 && words.stream().anyMatch(word -> word.sender == feed);
+    }
+
     boolean isAlone(Session feed) {
-        return others(feed).isEmpty() || others(feed).size() == 1 && countNanos > waitNanos(feed);
+        return others(feed).isEmpty() || countNanos > waitNanos(feed);
     }
 
     List<Word> opinions(Session feed, Instrument instrument) {

@@ -65,7 +65,7 @@ final class Prices {
         if (sender.kind == SessionKind.PriceFeed) {
             words.add(price);
         }
-        if (sender.kind == SessionKind.Operator || words.isAlone(sender)) {
+        if (sender.kind == SessionKind.Operator || words.isAlone(sender) && !isOneOfThree(sender, words)) {
             judgeByItself(instrument, price);
         } else if (!weigh(instrument, price, words.opinions(sender, instrument))) {
             outputs.done(sender);
@@ -103,6 +103,12 @@ final class Prices {
         instrument.indexObservedNanos = 0;
         instrument.suspectObservedNanos = 0;
         wordsOn(instrument).discredit(word -> true);
+    }
+
+    private boolean isOneOfThree(Session feed, LastWords here) {
+        boolean anywhere = lastWords.values().stream().anyMatch(words -> words.hasAsOneOfThree(feed));
+        venue.countIf(anywhere && !here.hasAsOneOfThree(feed), Case.ONE_OF_THREE_ELSEWHERE);
+        return anywhere;
     }
 
     private LastWords wordsOn(Instrument instrument) {
