@@ -47,6 +47,9 @@ The search for theft now plays each siege with three feeds too, one of them the 
 Two of the three cases of `BrokenFeedTest` that were expected to fail pass. That of the slow survivor passes with the operator's step, and is still expected to fail without. It let its time pass with no record at all, which is an outage, and now has a running venue's ticks.
 Two tests that pinned a wrong feed's move of one step now ask for none.
 
+Two other tests ask less than they did, because the rule now does. `whicheverFeedsSurviveAreBelieved` gives the last feed of three the operator's step, and `theLastOfTwoIsBelievedInTheEndThoughTheSequenceStallsBeforeEachOfItsPrices` no longer plays three feeds.
+The expected failure below stands for both.
+
 On real processes, none of the scenes with late feeds, feeds that take turns or outages cost the fund anything. Where two feeds of three stopped and no operator acted, the mark stood still for the whole of a fall of 14%,
 which is more than that long could bear. Nothing was found in 400 sieges.
 

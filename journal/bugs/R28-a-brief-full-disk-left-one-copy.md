@@ -1,6 +1,6 @@
 # R28: A disk that was full for seconds left one copy of undelivered fills
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -34,3 +34,7 @@ The oldest now goes first even if a replay is only just making it, and on a full
 
 Reading the archive found two more ways to be left with one copy. `archived_after` said that a wiped snapshotter had no gap until it had its first chunk, and the runbook goes by that before the other disk is replaced.
 And a chunk's name was not forced to the disk before history could go for it. `UndeliveredOutputTest.aWipedArchiveDoesNotSayThatItHasNoGap` and `aChunksNameIsOnTheDiskBeforeHistoryMayGoForIt` failed before. The cost is one more fsync for each chunk.
+
+## Still open
+
+A replay of dropped output once filled a snapshotter's disk and stopped it, with `output_reserve_mb` lowered from 1,024 to 10. By reading, output that is thinned for room during a replay may also expire early. No test shows either yet.

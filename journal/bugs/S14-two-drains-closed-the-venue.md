@@ -1,6 +1,6 @@
 # S14: Two `drain` commands at once closed the venue, and left it closed
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the reviewer of security and the operator's tools, at c2afe8e.
 
@@ -54,3 +54,7 @@ The others are told all at once, and one that fails, or takes 10 s, counts as si
 `aClaimEndsAlthoughAnotherNodeWasSilentJustThen`, `aDrainGoesOnWithoutANodeThatStopsJustAsItIsTold` and `theDrainOfANodeThatIsDownCanBeUndoneAndStaysSo` failed first. The cost is up to 4 kB more in each node's status.
 
 A tester of that fix found that `drain --undo` called a front end back in service although it had refused the withdrawal, and stayed closed. The command now fails then: `aFrontEndThatStaysClosedIsNotSaidToBeBackInService` failed first.
+
+## Still open
+
+A claim that has ended counts again at a node that was silent then, if every node that saw it end has restarted or is silent. The next `drain` is then refused, and says what to do. No test shows it yet.

@@ -1,6 +1,6 @@
 # S37: `members` and `witness` counted on nodes that had been drained
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the operator's tools, on real processes for `members`, and by reading for `witness`.
 
@@ -25,3 +25,7 @@ Both look and then act, and leave no claim of their own, which an interrupted co
 ## Cost
 
 Both commands ask every node, which takes 2 s more while one is paused. Sequencers have the gauge `members_changing`.
+
+## Still open
+
+A `drain` that falls between the check of `members` or `witness` and its change is judged by the old set, so stopping that node can pause the venue until it is back. No test shows it yet.

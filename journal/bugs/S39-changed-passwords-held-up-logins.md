@@ -1,6 +1,6 @@
 # S39: After `change-password`, failovers were late and a stranger could hold up every login
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -28,3 +28,7 @@ Two new messages. `change-password` makes one more login and a query, and waits 
 ## Review
 
 A tester found that the command now crashed in a cluster with no front end for queries. That counts as no answer: `MaintenanceTest.aPasswordCanBeChangedAlthoughTheClusterHasNoFrontEndForQueries` failed first.
+
+## Still open
+
+A password that is changed while no query is answered still gets the slow hash, as the command then says, so many such sessions fail over slowly until theirs are changed again. No test shows it yet.
