@@ -3,7 +3,8 @@ import java.util.Map;
 
 /**
  * Three price feeds, of which the first two are sound. This holds the index to what docs/solvency.md says that three feeds guarantee, and does not
- * repeat the rules of the vote: the index goes no further than a sound feed has gone, and the third cannot keep it from lying between them.
+ * repeat the rules of the vote: the index goes no further than a sound feed has gone, and the third cannot keep it from lying between them
+ * or have a price refused on which they agree.
  */
 final class Votes implements Prices {
     private static final long PERIOD = 3 * Bytes.SECOND, WAIT = 6 * Bytes.SECOND;
@@ -40,7 +41,8 @@ final class Votes implements Prices {
         if (index.earlier == null) return;
         long low = Math.min(index.earlier.price, index.later.price), high = Math.max(index.earlier.price, index.later.price);
         if (mark > Math.max(before, high) || mark < Math.min(before, low)) report("wrong-mark", request, outcome, mark);
-        if (index.later.arrived - index.earlier.arrived <= WAIT && (mark < low || mark > high)) report("index-held", request, outcome, mark);
+        boolean mustBeTaken = sound && !tooOld && Prices.follows(high, low);
+        if (index.later.arrived - index.earlier.arrived <= WAIT && (mark < low || mark > high || mustBeTaken && refused)) report("index-held", request, outcome, mark);
     }
 
     private static void hear(Index index, int session, Word word) {
