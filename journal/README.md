@@ -185,6 +185,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [198](198-the-promises-checked-again.md) The promises, checked again
 - [199](199-the-promises-checked-a-third-time.md) The promises, checked a third time
 - [200](200-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes
+- [201](201-margin-feeds-and-foreign-disks.md) The promises, checked with margin, three feeds and foreign disks
 
 ## Relays, retention and diagnosis
 
