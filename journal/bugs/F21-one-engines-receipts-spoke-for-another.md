@@ -1,6 +1,6 @@
 # F21: One engine's receipts let the archive drop what another engine of the session lacked
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a review of the drop copy's receipts, by reading.
 
@@ -30,3 +30,8 @@ In `UndeliveredOutputTest`, `aReportStaysUntilEachOfTheFirmsEnginesHasIt` and th
 
 After an engine has left for good, or has changed its SenderCompID, its session's reports are kept for a day as undelivered, which raises that alert once. That includes each restart of a `DropCopyClient` that has no name.
 Each entry of a report of deliveries is four bytes longer, between front ends and replicas and on to the snapshotters.
+
+## Still open
+
+A tester of the fix found, on real processes, that a replaced snapshotter copies its peer's chunks but not its engines. A standby that is away while both disks are replaced in turn is forgotten, and loses the reports that its primary has
+once the archive overflows (`UndeliveredOutputTest.orSinceBeforeTheirDisksWereReplacedInTurn`). Stock engines with the same SenderCompID count as one, so the receipts of either let the archive drop what the other lacks.

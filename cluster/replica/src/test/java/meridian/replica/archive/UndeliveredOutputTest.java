@@ -18,11 +18,13 @@ import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.replica.archive.SimulatedArchives.Reading;
 import meridian.replica.peer.ArchivedFiles;
+import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UndeliveredOutputTest {
     private static final int AWAY = 1;
@@ -100,6 +102,32 @@ class UndeliveredOutputTest {
         overfill();
 
         venue.expectMessages(CLEARING, FIRM, 1, 10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F21: a replaced snapshotter copies its peer's chunks, but not its engines",
+            withExceptions = AssertionError.class)
+    void orSinceBeforeTheirDisksWereReplacedInTurn() throws IOException {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.cut();
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 1, 10);
+        venue.runMillis(5_000);
+        for (int each = 0; each < 2; each++) {
+            venue.kill(each);
+            Path chunks = venue.snapshotters[each].files().get(0).getParent();
+            IoUtil.delete(chunks.toFile(), false);
+            IoUtil.delete(chunks.resolveSibling("output-engines").toFile(), false);
+            venue.start(each);
+            venue.runMillis(30_000);
+        }
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 20);
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 11, 20);
     }
 
     @Test
