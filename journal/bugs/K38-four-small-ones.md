@@ -1,6 +1,6 @@
 # K38: An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
 
@@ -27,8 +27,8 @@ A neighbour's copy counts only in a cluster that has no other machine. The actio
 The note of a refused action is still sequenced later, like that of any other that was asked for and failed.
 
 A tester of that fix found that a script which kept trying a refused command filled the 1,024 places at every keeper, after which `override` and `put-back` were refused too.
-A keeper that is full now drops the earlier of two copies with the same operator and words. The node's own disk still has both. `aCommandThatWasTriedOverAndOverLeavesRoomForAnother` failed first.
-After 1,024 different commands in one outage, the operator has to move copies out of a keeper's `action-copies/`, as the refusal says.
+For a while a full keeper dropped the earlier of two copies with the same operator and words. A tester of that fix, on real processes, found that it dropped the records of actions that had been performed,
+which were lost with their node's disk: a keeper cannot tell those from refused ones. Lost data is worse than a refusal, so that was undone. `aFullKeeperDropsNoCopyAndTakesMoreOnceTheyAreMovedAside` failed before.
 
 ## Test
 `NodeActionsTest`, `RewindTest`, `LostMajorityTest.aRelayThatStartsAmongRemovedMembersIsNotReady` and `DeletionOrderTest`, which all failed before. There are no reproductions.
@@ -37,3 +37,8 @@ Its `aNodeThatReachesNobodyDoesNotAct` and `aCopyOnItsOwnMachineIsNotEnoughWhere
 
 ## Cost
 An action waits for its note to be sequenced, or else for up to 1.2 s more, and is refused after about 5 s. So the nodes of a machine that is cut off from all the others cannot be drained, and the last machine left needs a node on a second before `override`, `put-back` or `accept-state`. The admin port has two paths for other nodes. Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
+
+## Still open
+
+After 1,024 actions at one node in one outage, refused ones included, that node refuses every action, even `override` and `put-back` (`ActionCopiesTest.aCommandThatWasTriedOverAndOverLeavesRoomForAnother`).
+No record is lost, but the operator has to make room by hand, as the runbook for a lost quorum says.

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -156,29 +155,12 @@ public final class ActionCopies {
     private synchronized Object keep(String owner, Map<String, String> parameters) throws IOException {
         byte[] note = noteIn(parameters);
         int ownerId = named(owner).id();
-        List<File> copies = kept().filter(file -> ownerOf(file) == ownerId).toList();
-        if (copies.size() >= MOST_KEPT_FOR_EACH && !dropARepeat(copies)) {
+        if (kept().filter(file -> ownerOf(file) == ownerId).count() >= MOST_KEPT_FOR_EACH) {
             throw new OperatorException("it keeps too many notes of " + owner + " already");
         }
         ActionRecorder.save(directory.resolve(ownerId + "_" + ActionRecorder.requestedAt(note)), note);
         startHandingBack();
         return Map.of();
-    }
-
-    /** A script that keeps trying a command through an outage must not shut out the one that ends it. The later of two stays. */
-    private static boolean dropARepeat(List<File> oldestFirst) {
-        Map<String, File> byWording = new HashMap<>();
-        for (File copy : oldestFirst) {
-            try {
-                File earlier = byWording.put(ActionRecorder.wording(Files.readAllBytes(copy.toPath())), copy);
-                if (earlier != null) {
-                    return earlier.delete();
-                }
-            } catch (IOException | IllegalArgumentException goneOrCutShort) {
-                continue;
-            }
-        }
-        return false;
     }
 
     private void startHandingBack() {

@@ -2,6 +2,7 @@ package meridian.operator.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No sequencer runs, so every action's note has to wait. */
 class ActionCopiesTest {
@@ -138,6 +140,30 @@ class ActionCopiesTest {
     }
 
     @Test
+    void aFullKeeperDropsNoCopyAndTakesMoreOnceTheyAreMovedAside() throws IOException {
+        relay = start("relay-1");
+        drain();
+        drain();
+        Path copies = relay.config().directory().resolve("action-copies");
+        Path performed = copies.resolve(filesIn(relay, "action-copies").get(0));
+        for (int repeat = 2; repeat < 1_024; repeat++) {
+            Files.copy(performed, copies.resolve(frontEnd.config().id() + "_" + repeat));
+        }
+        List<String> kept = filesIn(relay, "action-copies");
+
+        Throwable refusal = catchThrowable(this::drain);
+
+        assertThat(filesIn(relay, "action-copies")).containsAll(kept);
+        assertThat(refusal).hasMessageContaining("nothing was done");
+        assertThat(drains).hasValue(2);
+
+        Files.move(copies, copies.resolveSibling("action-copies-1"));
+        drain();
+        assertThat(drains).hasValue(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K38: repeats fill a keeper, which may drop none", withExceptions = IOException.class)
     void aCommandThatWasTriedOverAndOverLeavesRoomForAnother() throws IOException {
         relay = start("relay-1");
         drain();

@@ -101,12 +101,6 @@ public final class ActionRecorder implements Duty {
         return decode(message).requestedAt();
     }
 
-    /** Who asked for what. Repeats of a command have the same. */
-    public static String wording(byte[] message) {
-        NodeActionDecoder note = decode(message);
-        return note.requestedBy() + "\n" + note.action();
-    }
-
     private static NodeActionDecoder decode(byte[] message) {
         if (message.length != MESSAGE_BYTES) {
             throw new IllegalArgumentException("that is not the note of an action");
