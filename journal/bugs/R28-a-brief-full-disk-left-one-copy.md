@@ -37,4 +37,4 @@ And a chunk's name was not forced to the disk before history could go for it. `U
 
 ## Still open
 
-A replay of dropped output once filled a snapshotter's disk and stopped it, with `output_reserve_mb` lowered from 1,024 to 10. By reading, output that is thinned for room during a replay may also expire early. No test shows either yet.
+A replay of dropped output once filled a snapshotter's disk and stopped it, with `output_reserve_mb` lowered from 1,024 to 10. By reading, output that is thinned for room during a replay may also expire early. `UndeliveredOutputTest.aFastReplayDoesNotFillTheDisk` shows the first and is expected to fail; no test shows the second yet.

@@ -57,4 +57,4 @@ A tester of that fix found that `drain --undo` called a front end back in servic
 
 ## Still open
 
-A claim that has ended counts again at a node that was silent then, if every node that saw it end has restarted or is silent. The next `drain` is then refused, and says what to do. No test shows it yet.
+A claim that has ended counts again at a node that was silent then, if every node that saw it end has restarted or is silent. The next `drain` is then refused, and says what to do. `DrainedMemberTest.aClaimStaysEndedAlthoughAllWhoSawItEndHaveRestarted` is expected to fail.

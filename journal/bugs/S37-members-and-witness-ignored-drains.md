@@ -28,4 +28,4 @@ Both commands ask every node, which takes 2 s more while one is paused. Sequence
 
 ## Still open
 
-A `drain` that falls between the check of `members` or `witness` and its change is judged by the old set, so stopping that node can pause the venue until it is back. No test shows it yet.
+A `drain` that falls between the check of `members` or `witness` and its change is judged by the old set, so stopping that node can pause the venue until it is back. `DrainedMemberTest.norIfTheyAreDrainedBetweenTheCheckAndTheChange` shows it for `members`, and is expected to fail.

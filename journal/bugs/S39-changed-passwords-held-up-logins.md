@@ -31,4 +31,4 @@ A tester found that the command now crashed in a cluster with no front end for q
 
 ## Still open
 
-A password that is changed while no query is answered still gets the slow hash, as the command then says, so many such sessions fail over slowly until theirs are changed again. No test shows it yet.
+A password that is changed while no query is answered still gets the slow hash, as the command then says, so many such sessions fail over slowly until theirs are changed again. `MaintenanceTest.aTradersNewPasswordGetsNoSlowHashAlthoughNoQueryIsAnswered` is expected to fail.

@@ -15,18 +15,22 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import meridian.core.Core;
 import meridian.operator.cluster.Await;
+import meridian.operator.history.Past;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.protocol.Credential;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -269,6 +273,23 @@ class MaintenanceTest {
         succeed("open-session 7 --account 7");
 
         assertThat(succeed("change-password 7")).contains("is not known", "has a new password");
+    }
+
+    @Test
+    @ExpectedToFail(value = "S39: a session of unknown kind gets the slow hash", withExceptions = AssertionError.class)
+    void aTradersNewPasswordGetsNoSlowHashAlthoughNoQueryIsAnswered() {
+        succeed("open-account 8");
+        succeed("open-session 8 --account 8");
+
+        succeed("change-password 8");
+
+        try (Past past = new Past(cluster.cluster())) {
+            Core core = past.coreAt(
+                    cluster.venue().presentSequence(), (channel, key, number, message, offset, length) -> {});
+            assertThat(Credential.isSlow(core.session(8).credential()))
+                    .as("the trader's hash is slow")
+                    .isFalse();
+        }
     }
 
     /** Gives a command while a stand-in for that node repeats its present status, and hangs up on every action. */

@@ -293,6 +293,42 @@ class UndeliveredOutputTest {
         venue.expectMessages(RESPONSE, BUSY, 1, 10);
     }
 
+    /** With a second between chunks, there is always room. */
+    @Test
+    @ExpectedToFail(value = "R28: room is looked at only once a second", withExceptions = AssertionError.class)
+    void aFastReplayDoesNotFillTheDisk() throws IOException {
+        int chunks = 100;
+        venue = new SimulatedArchives(layout().set(Setting.OUTPUT_RESERVE_MB, 1));
+        for (int chunk = 0; chunk < chunks; chunk++) {
+            venue.produce(RESPONSE, AWAY, 800);
+            venue.cut();
+        }
+        overfill();
+        venue.kill(1);
+        venue.diskBytes = 0;
+        venue.runMillis(5_000);
+        leaveFree(2 << 20);
+
+        ArchiveWriter replay = venue.snapshotters[0].archive.writerAfter(0, SimulatedArchives::stampAt);
+        Random bits = new Random(1);
+        UnsafeBuffer message = new UnsafeBuffer(new byte[SimulatedArchives.MESSAGE_BYTES]);
+        for (long sequence = 1; sequence <= 800L * chunks && replay.hasRoom(); sequence++) {
+            bits.nextBytes(message.byteArray());
+            message.putLong(8, sequence);
+            replay.onOutput(RESPONSE, AWAY, sequence, message, 0, message.capacity());
+            if (sequence % 800 == 0) {
+                replay.cut(sequence);
+                venue.runMillis(5);
+                long written = venue.snapshotters[0].files().stream()
+                        .mapToLong(file -> file.toFile().length())
+                        .sum();
+                assertThat(written).as("bytes on the disk").isLessThan(venue.diskBytes);
+                // The simulated disk does not count uncertified files by itself.
+                venue.junkBytes[0] = written - venue.snapshotters[0].usedBytes();
+            }
+        }
+    }
+
     /** History goes on its word, and a power cut would undo a rename that was not forced. */
     @Test
     void aChunksNameIsOnTheDiskBeforeHistoryMayGoForIt() throws IOException {
