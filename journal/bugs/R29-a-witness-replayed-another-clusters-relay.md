@@ -32,7 +32,12 @@ And when the sequence stood still for 2 s, the neighbour threw its own stream aw
 A relay now takes the head only from sequencers and vouched relays, never skips beyond that head, and after a skip takes its first block only from them.
 `RelayFaultTest.aSoundRelayNeitherSkipsToAForeignOneThatIsAheadNorPassesOnItsHead` failed before.
 
+The same tester had `replay` print that relay's records as the venue's. The tools of history now take records, the head and the oldest number only from relays that are vouched for.
+`RelayFaultTest.norDoesAReaderOfHistoryTakeItsRecords` failed before. If every relay has restarted and there is no quorum, they refuse, and point to `replay --files`, which is what the runbook for a lost quorum uses.
+`put-back` and the repair of a stream still read any keeper, since they check the digests.
+
 ## Still open
 
-The tools of history read any relay, so while one has another cluster's disk, `replay` can print that cluster's records (`RelayFaultTest.norDoesAReaderOfHistoryTakeItsRecords`).
-Such a relay says that it is ready until the sequencers come as far as it has.
+Such a relay says that it is ready until the sequencers come as far as it has (`RelayFaultTest.norDoesItSayThatItIsReady`).
+A replica's `Detour` reads relays that are not vouched for: it takes only blocks that follow on from its own, but believes their head, so it can think itself behind.
+That was found by reading, and has no test yet.

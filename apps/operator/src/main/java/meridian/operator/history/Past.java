@@ -41,6 +41,8 @@ import meridian.stream.net.StreamReader;
 public final class Past implements AutoCloseable {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final String VOUCHED_FOR =
+            "that the sequencers have vouched for; without a quorum, use replay --files";
 
     private record Snapshot(long sequence, NodeConfig holder) {}
 
@@ -70,17 +72,24 @@ public final class Past implements AutoCloseable {
         return highestAtRelays(NodeStatus::sequence);
     }
 
-    /** The oldest record that every relay has. */
+    /** The oldest record that every trusted relay has. */
     public long oldest() {
         return highestAtRelays(status -> status.number("stream_oldest"));
     }
 
+    /** A relay that the sequencers have not vouched for may have another cluster's disk. */
     private long highestAtRelays(ToLongFunction<NodeStatus> figure) {
-        return cluster.statuses(cluster.config().nodes(NodeRole.RELAY)).stream()
+        List<NodeStatus> answers = cluster.statuses(cluster.config().nodes(NodeRole.RELAY)).stream()
                 .filter(NodeStatus::answered)
+                .toList();
+        if (answers.isEmpty()) {
+            throw new OperatorException("no relay answers");
+        }
+        return answers.stream()
+                .filter(status -> status.number("stream_trusted") == 1)
                 .mapToLong(figure)
                 .max()
-                .orElseThrow(() -> new OperatorException("no relay answers"));
+                .orElseThrow(() -> new OperatorException("no relay answers " + VOUCHED_FOR));
     }
 
     public void read(long from, long to, RecordHandler handler) {
@@ -112,7 +121,8 @@ public final class Past implements AutoCloseable {
                 return false;
             }
             if (nowNanos - progressNanos > PATIENCE_NANOS) {
-                throw new OperatorException("no relay has record " + reader.nextSequence());
+                throw new OperatorException(
+                        "no relay has record " + reader.nextSequence() + ", of those " + VOUCHED_FOR);
             }
             network.poll(progressed ? 0 : POLL_NANOS);
         }

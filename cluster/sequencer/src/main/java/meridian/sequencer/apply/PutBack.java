@@ -79,7 +79,7 @@ public final class PutBack {
             return Optional.empty();
         }
         try (Network network = node.newNetwork();
-                StreamReader reader = new StreamReader(
+                StreamReader reader = StreamReader.ofAnyKeeper(
                         node.clock(), network, List.of(relay.peerAddress()), numbering.sequence() + 1, this::onBlock)) {
             long heardNanos = node.clock().nanoTime();
             while (numbering.sequence() < lastSequence && !broken && !reader.gone()) {

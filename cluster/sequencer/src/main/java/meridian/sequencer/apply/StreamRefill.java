@@ -61,7 +61,8 @@ final class StreamRefill implements AutoCloseable {
     }
 
     private void readFrom(long sequence) {
-        reader = new StreamReader(node.clock(), network, StreamReader.sourcesFor(node), sequence, this::onBlock);
+        reader =
+                StreamReader.ofAnyKeeper(node.clock(), network, StreamReader.sourcesFor(node), sequence, this::onBlock);
     }
 
     private void onBlock(Block block) {

@@ -20,12 +20,19 @@ public final class Feeder implements AutoCloseable {
 
     private final Source[] sources;
     private final long[] shunnedUntilNanos;
+    private final boolean vouchedOnly;
     private int inUse;
     private int current = NONE;
     private long wantedSequence;
     private long waitingSinceNanos;
 
     public Feeder(Clock clock, Network network, List<InetSocketAddress> addresses) {
+        this(clock, network, addresses, false);
+    }
+
+    /** With {@code vouchedOnly}, a server counts only while it is a relay that is {@linkplain Standing#isVouchedFor vouched for}. */
+    Feeder(Clock clock, Network network, List<InetSocketAddress> addresses, boolean vouchedOnly) {
+        this.vouchedOnly = vouchedOnly;
         sources = addresses.stream().map(at -> new Source(clock, network, at)).toArray(Source[]::new);
         inUse = sources.length;
         shunnedUntilNanos = new long[sources.length];
@@ -89,7 +96,7 @@ public final class Feeder implements AutoCloseable {
         int leader = NONE;
         for (int i = 0; i < inUse; i++) {
             Source source = sources[i];
-            boolean suits = source.isAlive(nowNanos)
+            boolean suits = counts(source, nowNanos)
                     && nowNanos - shunnedUntilNanos[i] >= 0
                     && source.oldestSequence() <= sequence
                     && (i == current || source.isAbreast());
@@ -100,6 +107,10 @@ public final class Feeder implements AutoCloseable {
             }
         }
         return leader;
+    }
+
+    private boolean counts(Source source, long nowNanos) {
+        return source.isAlive(nowNanos) && (!vouchedOnly || source.isVouchedFor());
     }
 
     /** See {@link Standing#isVouchedFor}. There must be a source. */
@@ -115,7 +126,7 @@ public final class Feeder implements AutoCloseable {
     public long head(long nowNanos) {
         long head = 0;
         for (Source source : sources) {
-            if (source.isAlive(nowNanos)) {
+            if (counts(source, nowNanos)) {
                 head = Math.max(head, source.lastSequence());
             }
         }
@@ -138,7 +149,7 @@ public final class Feeder implements AutoCloseable {
         long first = Long.MAX_VALUE;
         for (Source source : sources) {
             long candidate = Math.max(sequence, source.oldestSequence());
-            if (source.isAlive(nowNanos) && source.has(candidate)) {
+            if (counts(source, nowNanos) && source.has(candidate)) {
                 first = Math.min(first, candidate);
             }
         }

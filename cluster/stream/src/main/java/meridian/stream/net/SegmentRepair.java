@@ -89,7 +89,7 @@ final class SegmentRepair implements Duty {
         var servers = new ArrayList<>(StreamReader.sourcesFor(node));
         // Should a peer's copy turn out to be of another history, the next attempt starts elsewhere.
         Collections.rotate(servers, -attempts);
-        reader = new StreamReader(node.clock(), network, servers, rebuild.firstSequence(), this::onBlock);
+        reader = StreamReader.ofAnyKeeper(node.clock(), network, servers, rebuild.firstSequence(), this::onBlock);
         fetchedBytes = 0;
         progressNanos = nowNanos;
     }

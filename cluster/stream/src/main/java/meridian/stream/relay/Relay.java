@@ -43,6 +43,11 @@ public final class Relay implements Duty {
                         "unvouched",
                         "1 while no majority of sequencers vouches for the next block",
                         () -> upstream.whyNoMajority().isPresent() ? 1 : 0);
+        node.admin()
+                .gauge(
+                        "stream_trusted",
+                        "1 once the sequencers have vouched for this relay's stream since its start",
+                        () -> upstream.isVouchedFor() ? 1 : 0);
         node.admin().readiness("stream", () -> upstream.whyNoMajority().or(this::whyNotReady));
         node.admin().readiness("shared_memory", shared::whyNotReady);
     }

@@ -300,7 +300,6 @@ class RelayFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "R29: the tools of history read any relay", withExceptions = AssertionError.class)
     void norDoesAReaderOfHistoryTakeItsRecords() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
             putAForeignRelayAhead(cluster);
@@ -320,6 +319,21 @@ class RelayFaultTest {
             }
 
             assertThat(read).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "R29: a relay is ready before it is vouched for", withExceptions = AssertionError.class)
+    void norDoesItSayThatItIsReady() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            putAForeignRelayAhead(cluster);
+            var admin = cluster.node("relay-2").admin();
+            long endNanos = System.nanoTime() + 30_000_000_000L;
+            cluster.await(
+                    "it is ready, or has long not been",
+                    () -> admin.reasonsNotReady().isEmpty() || System.nanoTime() - endNanos > 0);
+
+            assertThat(System.nanoTime() - endNanos).as("it was never ready").isPositive();
         }
     }
 

@@ -76,7 +76,7 @@ public final class SequenceCopy implements AutoCloseable {
     private Void copy(Supplier<Network> networks, List<InetSocketAddress> relays)
             throws IOException, InterruptedException {
         try (Network network = networks.get();
-                StreamReader reader = new StreamReader(RunClock.CLOCK, network, relays, 1, this::append)) {
+                StreamReader reader = StreamReader.ofAnyKeeper(RunClock.CLOCK, network, relays, 1, this::append)) {
             for (long heardNanos = RunClock.now(); reader.nextSequence() <= lastWanted; ) {
                 long nowNanos = RunClock.now();
                 int work = network.poll(0);
