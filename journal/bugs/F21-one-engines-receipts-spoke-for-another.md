@@ -18,20 +18,24 @@ The archive kept one run of delivered numbers for each session, and took the new
 Each run names its engine, by a checksum of the SenderCompID, and a report is dropped early only if every engine of the session has it (`Engines`). A front end also reports an engine that has given no receipt, or has already left.
 A snapshotter keeps the engines on its disk, so that a restart does not forget one that is away. `DropCopyClient` can be given a SenderCompID. A tester found that programs which gave none all had the same, and still lost reports, so each now makes up its own when it starts.
 
-Connections with the same SenderCompID are one FIX session, and so one engine. An engine is reported as its Logon is answered, since a tester lost one whose front end died before the first round. A snapshotter knows only those
-that it has heard of while it ran, and on this disk, while the other goes on keeping what the rest lack.
+Connections with the same SenderCompID are one FIX session, and so one engine. An engine is reported as its Logon is answered, since a tester lost one whose front end died before the first round.
+
+A tester of the fix found, on real processes, that a replaced snapshotter copied its peer's chunks but not its engines, so replacing both disks in turn forgot a standby that was away.
+A snapshotter now asks its peer for its engines whenever it looks for gaps (`ArchiveRefill`), and takes those that it does not know, unless it has forgotten them for their silence.
 
 ## Test
 
 In `UndeliveredOutputTest`, `aReportStaysUntilEachOfTheFirmsEnginesHasIt` and the two cases after it failed while the archive took all engines for one.
 `DropCopyTest.eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt` has the front end's part, with the two cases after it. All failed before.
+`UndeliveredOutputTest.orSinceBeforeTheirDisksWereReplacedInTurn` failed until engines were copied.
 
 ## Cost
 
 After an engine has left for good, or has changed its SenderCompID, its session's reports are kept for a day as undelivered, which raises that alert once. That includes each restart of a `DropCopyClient` that has no name.
 Each entry of a report of deliveries is four bytes longer, between front ends and replicas and on to the snapshotters.
+Each snapshotter asks the other for its engines every 2 s, at 24 bytes an engine. An older binary does not answer, so nothing is learnt from it.
 
 ## Still open
 
-A tester of the fix found, on real processes, that a replaced snapshotter copies its peer's chunks but not its engines. A standby that is away while both disks are replaced in turn is forgotten, and loses the reports that its primary has
-once the archive overflows (`UndeliveredOutputTest.orSinceBeforeTheirDisksWereReplacedInTurn`). Stock engines with the same SenderCompID count as one, so the receipts of either let the archive drop what the other lacks.
+Stock engines with the same SenderCompID count as one, so the receipts of either let the archive drop what the other lacks. Each must be given its own
+(`UndeliveredOutputTest.orThatGoesByItsPrimarysName`).

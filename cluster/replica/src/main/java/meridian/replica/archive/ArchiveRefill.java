@@ -17,6 +17,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.disk.SharedDisk;
 import meridian.replica.lineage.Stamp;
+import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.PeerClient;
 
 /**
@@ -41,6 +42,7 @@ public final class ArchiveRefill {
     private List<Chunk> seeking;
     private Stamp draftStamp; // Null unless the draft is sound.
     private boolean busy;
+    private boolean learning;
     private boolean metDamage;
     private long sweeps;
     private long nextSweepNanos;
@@ -70,7 +72,22 @@ public final class ArchiveRefill {
         NodeConfig peer = others.get((int) (sweeps++ % others.size()));
         long throughSequence = Math.max(coreStart, store.throughSequence());
         seeking = store.holdings().gaps(0, throughSequence);
+        if (!learning) {
+            learnEngines(peer, 0);
+        }
         sweep(peer, throughSequence);
+    }
+
+    /** An engine that is away is named by no front end, so a new disk can hear of it only from a peer. The next sweep asks again. */
+    private void learnEngines(NodeConfig peer, long skipped) {
+        learning = true;
+        peers.knownEngines(peer, skipped).whenComplete((described, failure) -> {
+            learning = false;
+            if (failure == null && described.length > 0) {
+                store.engines().adopt(described);
+                learnEngines(peer, skipped + described.length / ArchivedFiles.NUMBERS_OF_AN_ENGINE);
+            }
+        });
     }
 
     /** Whether every other snapshotter has been asked for this gap, and had no sound copy. */

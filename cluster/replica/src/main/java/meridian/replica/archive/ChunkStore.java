@@ -97,6 +97,11 @@ final class ChunkStore implements ArchivedFiles {
         return engines;
     }
 
+    @Override
+    public long[] knownEngines(long skipped, int most) {
+        return engines.describe(skipped, most);
+    }
+
     StreamIndex index() {
         return index;
     }

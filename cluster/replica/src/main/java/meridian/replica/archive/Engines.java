@@ -10,8 +10,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.platform.disk.SharedDisk;
+import meridian.replica.peer.ArchivedFiles;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -53,6 +55,7 @@ final class Engines {
     private final Long2ObjectHashMap<List<Engine>> ofFirm = new Long2ObjectHashMap<>();
     private Set<String> files = new HashSet<>();
     private boolean changed;
+    private long forgottenBeforeSecond;
 
     Engines(Path directory) throws IOException {
         this.directory = directory;
@@ -74,7 +77,7 @@ final class Engines {
 
     /** The newest word on where the run ends stands, so that a wrong one does not last. */
     synchronized void note(long stream, int id, long from, long through) {
-        if (ofFirm.size() >= MOST_FIRMS && !ofFirm.containsKey(stream)) {
+        if (!hasRoomFor(stream)) {
             return;
         }
         Engine engine = engine(stream, id);
@@ -100,6 +103,35 @@ final class Engines {
         return engines.get(engines.size() - 1);
     }
 
+    /** For another snapshotter to {@link #adopt}. One that is new is left out until {@link #review} has given it a time. */
+    synchronized long[] describe(long skipped, int most) {
+        return ofFirm.values().stream()
+                .flatMap(List::stream)
+                .filter(engine -> engine.heardSecond > 0)
+                .skip(skipped)
+                .limit(most)
+                .flatMapToLong(engine -> LongStream.of(engine.stream, engine.id, engine.heardSecond))
+                .toArray();
+    }
+
+    /** They come with no run, so more is kept and never less. What was forgotten here stays so, or two archives would remind each other for ever. */
+    synchronized void adopt(long[] described) {
+        for (int at = 0; at < described.length; at += ArchivedFiles.NUMBERS_OF_AN_ENGINE) {
+            long stream = described[at];
+            long heardSecond = described[at + 2];
+            if (heardSecond >= forgottenBeforeSecond && hasRoomFor(stream)) {
+                Engine engine = engine(stream, (int) described[at + 1]);
+                if (engine.heardSecond == 0) {
+                    engine.heardSecond = heardSecond;
+                }
+            }
+        }
+    }
+
+    private boolean hasRoomFor(long stream) {
+        return ofFirm.size() < MOST_FIRMS || ofFirm.containsKey(stream);
+    }
+
     synchronized boolean allHave(long stream, long number) {
         List<Engine> engines = ofFirm.get(stream);
         if (engines == null) {
@@ -115,6 +147,7 @@ final class Engines {
 
     /** Nothing more is kept for those that have been silent since before this venue time. */
     synchronized void forgetSilentSince(long second) {
+        forgottenBeforeSecond = Math.max(forgottenBeforeSecond, second);
         for (List<Engine> engines : ofFirm.values()) {
             changed |= engines.removeIf(engine -> !engine.heardLately && engine.heardSecond < second);
         }

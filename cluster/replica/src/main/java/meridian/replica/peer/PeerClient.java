@@ -87,6 +87,10 @@ public final class PeerClient implements LinkHandler {
         return ask(peer, PeerQuestion.CHUNK_PART, id, offset, BULK_TIMEOUT_NANOS);
     }
 
+    public CompletableFuture<long[]> knownEngines(NodeConfig peer, long skipped) {
+        return ask(peer, PeerQuestion.ENGINES, skipped, 0, BULK_TIMEOUT_NANOS).thenApply(PeerQuestion::unpack);
+    }
+
     public void expire(long nowNanos) {
         for (int i = 0; i < calls.size(); i++) {
             Call call = calls.get(i);

@@ -21,7 +21,9 @@ enum PeerQuestion {
     /** No arguments. See {@link ArchivedFiles#needsHistoryAfter}. */
     NEEDS_HISTORY_AFTER,
     /** No arguments. See {@link ArchivedFiles#givenUpThrough}. */
-    GIVEN_UP_THROUGH;
+    GIVEN_UP_THROUGH,
+    /** How many to skip. See {@link ArchivedFiles#knownEngines}. */
+    ENGINES;
 
     static final int LENGTH = 1 + 2 * Long.BYTES;
     static final byte ANSWERED = 0;

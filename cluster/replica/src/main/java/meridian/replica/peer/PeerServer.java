@@ -26,6 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class PeerServer implements LinkHandler {
     private static final int PART_BYTES = Miniature.size(2 << 20, 1 << 10);
     private static final int MAX_CHAINS = PART_BYTES / Long.BYTES;
+    private static final int MAX_ENGINES = PART_BYTES / Long.BYTES / ArchivedFiles.NUMBERS_OF_AN_ENGINE;
     private static final int MAX_SPARE_REPLIES = 8;
 
     /** What only the replica's thread knows. */
@@ -87,6 +88,9 @@ public final class PeerServer implements LinkHandler {
                 inBackground(() -> reply.putLong(archive.get().orElseThrow().needsHistoryAfter()));
             case GIVEN_UP_THROUGH ->
                 inBackground(() -> reply.putLong(archive.get().orElseThrow().givenUpThrough()));
+            case ENGINES ->
+                inBackground(() ->
+                        reply.put(PeerQuestion.pack(archive.get().orElseThrow().knownEngines(first, MAX_ENGINES))));
             case FRESH_SNAPSHOT -> replica.freshSnapshot().thenAccept(reply::putLong);
             case AVAILABILITY ->
                 CompletableFuture.completedFuture(

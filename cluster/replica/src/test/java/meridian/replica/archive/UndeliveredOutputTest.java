@@ -105,9 +105,6 @@ class UndeliveredOutputTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "F21: a replaced snapshotter copies its peer's chunks, but not its engines",
-            withExceptions = AssertionError.class)
     void orSinceBeforeTheirDisksWereReplacedInTurn() throws IOException {
         venue = new SimulatedArchives(layout());
         venue.produce(CLEARING, FIRM, 10);
@@ -137,6 +134,22 @@ class UndeliveredOutputTest {
         for (int engine = 1; engine <= 100; engine++) {
             venue.client.onDelivered(CLEARING, FIRM, engine, 1, engine == 50 ? 4 : 10);
         }
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 5, 10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F21: engines with the same SenderCompID count as one",
+            withExceptions = AssertionError.class)
+    void orThatGoesByItsPrimarysName() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        int standby = PRIMARY;
+        venue.client.onDelivered(CLEARING, FIRM, standby, 1, 4);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 10);
 
         overfill();
 
