@@ -9,7 +9,7 @@ Many schedules had not been run since [the second](198-the-promises-checked-agai
 |---|---|---|
 | 51 | A witness on a machine with another cluster's disks never became ready (run 143) | [R29](bugs/R29-a-witness-replayed-another-clusters-relay.md). The scene held after its fix |
 | 51 | After every node had been killed, a risk replica took 33 s to be ready, on full processors (run 157) | Open. It began to load 11 s after the other, and why is not known |
-| 37 | After every node had been killed, the backlog took over 2 s, on full processors and from clients that keep no window (runs 142 and 163) | Open, as P5 and [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) were |
+| 37 | After every node had been killed, the backlog took over 2 s, on full processors and from clients that keep no window (runs 142, 163 and 176) | Open, as P5 and [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) were |
 | 43 | At twice the capacity, busy sessions that keep no window waited up to 3.0 s (run 160) | Open, as [P22](bugs/P22-late-at-the-start-of-a-flood.md). It held in run 172 |
 
 In run 160, as in 134, the risk replicas collected their heaps during the flood, for a second each, on the one processor that this act leaves to all replicas. That may be the cause, but it is not proved.
@@ -69,6 +69,16 @@ The numbers go on from the last check. The runs had 10 of a machine's 32 process
 | 170 | 10:15 | 7d2aff8 | `self-test` | 76 to 83 | 31 | Held. All 39 planted faults were caught |
 | 171 | 10:18 | 7d2aff8 | `wild seed=611 disks=ext4 tls=1 acts=3 rate=3000 price_feeds=3 firms_reject=1` | 97 to 99 | 60 | Held |
 | 172 | 10:20 | 7d2aff8 | `overload` | 79 to 95 | 43 | Held. This is one run, and no change was aimed at run 160's waits |
+| 173 | 10:22 | 7d2aff8 | `wildest seed=612 tls=1 rate=2000 acts=2 firms_reject=1` | 96 to 99 | 79 | Held |
+| 174 | 10:25 | d564211 | `self-test-2` | 58 to 79 | 51 | Held. All 36 planted faults were caught |
+| 175 | 10:27 | d564211 | `wilder seed=613 disks=ext4 tls=1 acts=2 rate=2000 price_feeds=3` | 95 to 98 | 80 | Held |
+| 176 | 10:29 | b8fab16 | `power` | 66 to 98 | 75 | **Broken**: `late`, 90,495 times, after every node had lost power and the leader its disk. The outage took 14.0 s and the worst wait 16.4 s (P5, D23). Nothing was lost |
+| 177 | 10:32 | b8fab16 | `last-copy` | 66 to 96 | 48 | Held. Four responses were truly gone |
+| 178 | 10:33 | b8fab16 | `foreign-disks` | 65 to 89 | 31 | Held |
+| 179 | 10:36 | b8fab16 | `full-archive` | 73 to 96 | 27 | Held |
+| 180 | 10:38 | b8fab16 | `replica-links` | 67 to 94 | 20 | Held |
+| 181 | 10:41 | b8fab16 | `fall` | 72 to 86 | 19 | Held |
+| 182 | 10:43 | e790ec4 | `self-test-2` | 67 to 78 | 13 | Held. All 36 planted faults were caught |
 
 ## The first reproductions
 
@@ -83,7 +93,7 @@ All but those of P1 to P6 were run once, on e0f8ffa. Of 97, 89 said that their b
 
 ## Not run
 
-- `leader`, `sequencer-links`, `relays`, `replicas`, `replica-links`, `front-ends`, `tls`, `power`, `overload-with-windows`, `way-back`, `witnesses`, `sequencer-pairs`, `snapshotters`, `last-copy`, `last-memory`, `full-archive`, `failed-fsyncs`, `fall`, `peak` and `seeded`. Their latest results are those of the earlier checks.
-- The earlier runs were not repeated on the later commits, unless the table says so.
+- `leader`, `sequencer-links`, `relays`, `replicas`, `front-ends`, `tls`, `overload-with-windows`, `way-back`, `witnesses`, `sequencer-pairs`, `snapshotters`, `last-memory`, `failed-fsyncs`, `peak` and `seeded`. Their latest results are those of the earlier checks.
+- The earlier runs were not repeated on the later commits, unless the table says so. Only run 182 had the last changes to R29 and F21.
 - The outsider has no disk with an abandoned history of the same cluster, no session's Reject, no two feeds or slow ones, and no sums. It does not predict funding, the matching of perpetuals or the size of a liquidation.
   It has no colluding accounts, no delay on its links, no real older build and no soak.
