@@ -230,6 +230,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
+- [P25](bugs/P25-a-risk-replica-came-back-late.md) A risk replica was ready only 33 s after every node had been killed
 - [R31](bugs/R31-the-older-binary-after-both-snapshotters-disks.md) After the way back, losing both snapshotters' disks stops them at every start
 
 ### Partly fixed

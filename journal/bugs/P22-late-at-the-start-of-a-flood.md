@@ -28,4 +28,4 @@ None.
 
 ## Still open
 
-At the very start of a flood, a session that kept its window once waited 2.03 s. The likely cause has been mended since, but that is not proved, and no test repeats the run; the nearest is `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`. On later code the outsider's `overload`, whose clients keep no window, had orders wait 2.3 s in [run 134](../200-the-promises-checked-after-the-fixes.md#every-run) (the queries of that run are [P24](P24-queries-starved-in-an-overload.md)), and whether the fixes of O7 or C2 had a part in that is not known.
+At the very start of a flood, a session that kept its window once waited 2.03 s. The likely cause has been mended since, but that is not proved, and no test repeats the run; the nearest is `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`. On later code the outsider's `overload`, whose clients keep no window, had orders wait 2.3 s in [run 134](../200-the-promises-checked-after-the-fixes.md#every-run) (the queries of that run are [P24](P24-queries-starved-in-an-overload.md)), and 3.0 s in [run 160](../201-margin-feeds-and-foreign-disks.md#every-run), and whether the fixes of O7 or C2 had a part in that is not known.

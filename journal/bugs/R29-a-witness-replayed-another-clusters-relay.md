@@ -38,6 +38,6 @@ The same tester had `replay` print that relay's records as the venue's. The tool
 
 ## Still open
 
-Such a relay says that it is ready until the sequencers come as far as it has (`RelayFaultTest.norDoesItSayThatItIsReady`).
+A relay with another cluster's disk that has got further says that it is ready until the sequencers come as far as it has (`RelayFaultTest.norDoesItSayThatItIsReady`).
 A replica's `Detour` reads relays that are not vouched for: it takes only blocks that follow on from its own, but believes their head, so it can think itself behind.
 That was found by reading, and has no test yet.
