@@ -17,12 +17,17 @@ public final class RunClock {
         }
     };
 
-    private static final long OFFSET_NANOS = offset();
+    private static volatile long offsetNanos = offset();
 
     private RunClock() {}
 
     public static long now() {
-        return System.nanoTime() + OFFSET_NANOS;
+        return System.nanoTime() + offsetNanos;
+    }
+
+    /** Call before a run. Its other processes go by the wall clock, which may have stepped since this one started. */
+    public static void setByWallClock() {
+        offsetNanos = offset();
     }
 
     public static void sleepUntil(long nanos) throws InterruptedException {
