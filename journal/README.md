@@ -220,6 +220,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
+- [D28](bugs/D28-venue-time-stood-still.md) Venue time stands still after the clocks have stepped back
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -228,17 +229,16 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
+- [R31](bugs/R31-the-older-binary-after-both-snapshotters-disks.md) After the way back, losing both snapshotters' disks stops them at every start
 
 ### Partly fixed
 
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
-- [D27](bugs/D27-another-clusters-disk-won-an-election.md) One sequencer on another cluster's disk could overwrite two sound ones
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
-- [F18](bugs/F18-a-restart-from-the-last-fill-was-refused.md) `DropCopyClient` was refused when it started again from its last fill
-- [F20](bugs/F20-a-new-listing-was-refused-as-unknown.md) While market data lagged, a new listing was refused as unknown
+- [F21](bugs/F21-one-engines-receipts-spoke-for-another.md) One engine's receipts let the archive drop what another engine of the session lacked
 - [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
 - [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
@@ -246,7 +246,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
-- [K38](bugs/K38-four-small-ones.md) An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
+- [K38](bugs/K38-a-roll-back-under-newer-rules.md) Going back to an older binary while the newer rules were in use was not refused beforehand
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
@@ -255,7 +255,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
-- [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
+- [R29](bugs/R29-a-witness-replayed-another-clusters-relay.md) A witness replayed the stream of another cluster's relay
 
 ### Fixed
 
@@ -280,6 +280,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [D24](bugs/D24-nobody-takes-put-back-beside-a-removed-member.md) When the best log is that of a removed sequencer, nobody takes `put-back`
 - [D25](bugs/D25-a-late-append-undid-a-change-of-members.md) A late copy of an append made a sequencer forget a change of members that its log still held
 - [D26](bugs/D26-an-override-dropped-a-silent-survivors-history.md) `override` ended history at nothing if the last sound sequencer was silent for half a second
+- [D27](bugs/D27-another-clusters-disk-won-an-election.md) One sequencer on another cluster's disk could overwrite two sound ones
 - [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
 - [F2](bugs/F2-fix-numbers-passed-2-to-the-31.md) A firm's FIX numbers passed 2^31, and a stock engine got no report ever again
 - [F4](bugs/F4-refused-logons-skipped-reports.md) Each refused Logon made QuickFIX for C++ skip one report
@@ -294,7 +295,9 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [F15](bugs/F15-strangers-could-take-every-file.md) Strangers at the port for market data could hold more sockets than the process has files
 - [F16](bugs/F16-a-clearing-key-used-up-fix-numbers.md) A stolen clearing front end's key could use up any firm's FIX numbers
 - [F17](bugs/F17-a-query-from-a-listener-lost-fills.md) A query from a listener lost fills without a sign
+- [F18](bugs/F18-a-restart-from-the-last-fill-was-refused.md) `DropCopyClient` was refused when it started again from its last fill
 - [F19](bugs/F19-an-exception-in-a-listener-lost-messages.md) After an exception in a listener, clients lost messages without a sign
+- [F20](bugs/F20-a-new-listing-was-refused-as-unknown.md) While market data lagged, a new listing was refused as unknown
 - [K3](bugs/K3-nothing-looked-for-damage.md) Nothing looked for damage in stored history, and a damaged chunk was never mended
 - [K5](bugs/K5-undelivered-output-was-dropped-by-size.md) Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
 - [K6](bugs/K6-compact-headers-zeroed-passwords.md) With compact object headers, the benchmark sequenced wrong credentials, and the cause had only been guessed
@@ -305,7 +308,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [K25](bugs/K25-restarting-for-ever.md) A node restarted for ever on a nearly full disk, or with a wrong JVM option
 - [K35](bugs/K35-a-client-that-was-not-heard-stayed.md) A client that heard its front end, but was not heard, stayed for 15 s
 - [K36](bugs/K36-a-long-level-had-no-snapshot.md) A snapshot of orders was refused for a book with nearly 600,000 orders at one price
-- [K38](bugs/K38-a-roll-back-under-newer-rules.md) Going back to an older binary while the newer rules were in use was not refused beforehand
+- [K38](bugs/K38-four-small-ones.md) An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
 - [K40, L13](bugs/K40-a-shed-order-failed-three-tests.md) `AgreementTest` failed when one order was shed, and its workload had been made easier
 - [K41, L17](bugs/K41-the-build-depended-on-wall-time.md) `BenchTest` held every build to two seconds of wall time, and skipped tests went unnoticed
 - [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
@@ -328,6 +331,8 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [M10](bugs/M10-mass-cancels-book-by-book.md) Mass cancels book by book got round the limit on their work
 - [M11, K18](bugs/M11-requests-walked-every-position.md) Fills of an overdrawn account, and orders that just missed the margin, walked all of its books
 - [M13](bugs/M13-an-accounts-orders-put-off-its-liquidation.md) An account's own orders put off its liquidation
+- [M14](bugs/M14-a-bankrupt-account-kept-its-orders.md) A bankrupt account kept its orders for as long as somebody filled a few cents' worth
+- [M15](bugs/M15-a-cancel-waited-for-another-accounts.md) A mass cancel waited for another account's
 - [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance
 - [O2, P1, K23, O12, O13, P7, L2](bugs/O2-front-ends-guessed-whose-the-trouble-was.md) Front ends guessed whether their trouble was their own
 - [O3, O4, O5](bugs/O3-clients-gave-up-their-scouts.md) Clients gave up scouts that were getting somewhere
@@ -339,6 +344,13 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [O15](bugs/O15-first-orders-after-a-restart-expired.md) The first orders after a client's restart expired at once
 - [O16](bugs/O16-three-small-faults-around-the-trader-client.md) `awaitOutcomes` believed the caller's future, permitted copies were waste, and a runbook promised too much of a drain
 - [O17](bugs/O17-a-stalled-client-refused-its-own-orders.md) A client whose own thread had stalled refused orders to an idle venue
+- [O18](bugs/O18-the-python-client-kept-a-time-that-was-ahead.md) After an outage the Python client gave every order a deadline that was too late
+- [O19](bugs/O19-a-request-from-the-audit-hook-shared-an-id.md) A request that was sent from `onRequest` shared its ID with the one being shown
+- [O20](bugs/O20-a-high-session-id-delayed-cancel-on-disconnect.md) One high session ID made cancel-on-disconnect many seconds late for everybody
+- [O21](bugs/O21-the-python-client-logged-in-for-ever.md) The Python client took a failure of its own output for a lost connection
+- [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
+- [O23](bugs/O23-a-price-feed-was-throttled-after-an-outage.md) After an outage, a price feed's stale prices held up its fresh ones
+- [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -351,6 +363,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P18](bugs/P18-one-that-could-not-win-kept-the-others-from-standing.md) A sequencer that could not win an election kept a majority from holding one
 - [P21](bugs/P21-an-interrupted-restore-passed-for-damage.md) A sequencer that was killed while it fetched a peer's checkpoint took its sound disk for a damaged one
 - [P23](bugs/P23-two-gaps-in-standbys.md) Two gaps in standbys and waiting logins
+- [P24](bugs/P24-queries-starved-in-an-overload.md) In an overload, queries were refused for seconds on end
 - [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
 - [R4, K9](bugs/R4-ready-while-far-behind.md) A witness that was seconds behind said "ready", and `ready-to-stop` let another be stopped
 - [R5, F5, K4](bugs/R5-gone-although-it-is-kept.md) Clients were told that output was gone while it was on a snapshotter that was away
@@ -376,6 +389,8 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [R25](bugs/R25-a-replicas-own-pause-passed-for-a-stall.md) A replica that woke from a pause could close its roles before it had heard from the witnesses
 - [R26](bugs/R26-a-last-state-was-deleted-on-a-peers-word.md) The last state was deleted on a peer's word
 - [R27](bugs/R27-a-wrong-witness-was-not-reported.md) A witness that had gone wrong was not reported
+- [R28](bugs/R28-a-brief-full-disk-left-one-copy.md) A disk that was full for seconds left one copy of undelivered fills
+- [R30](bugs/R30-the-runbook-left-clients-waiting-for-gone.md) After the runbook had taken a dead snapshotter out, `gone` was never said
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -387,6 +402,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S10](bugs/S10-a-new-authority-made-no-keys.md) after a new authority was made, `keys` left every key as it was, and the change could not be rolled
 - [S11](bugs/S11-password-hashes-were-readable.md) fast hashes of every password were readable by every local user, printed in dumps, and needed by front ends
 - [S13](bugs/S13-drain-into-a-full-front-end.md) `drain` said that a front end could stop when the others were full
+- [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
 - [S16](bugs/S16-traders-locked-the-operator-out.md) traders within their limits took every place for queries, and the operator's commands failed
 - [S17](bugs/S17-a-changed-password-was-reported-wrong.md) if its answer was lost, `change-password` said that the password was wrong, although the change was made
 - [S18](bugs/S18-a-symbol-of-digits-named-another-listing.md) A symbol of up to four digits named another listing
@@ -403,3 +419,10 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S31](bugs/S31-two-witness-commands-went-below-three.md) Two `witness --remove` at once left two witnesses
 - [S32](bugs/S32-history-needed-every-snapshotter.md) The tools of history failed while one snapshotter was down
 - [S33](bugs/S33-the-durability-test-had-thirty-seconds.md) `DurabilityTest` failed whenever it traded for more than 30 s
+- [S34](bugs/S34-an-empty-list-of-books-meant-all.md) An empty list of books switched them all
+- [S35](bugs/S35-rollback-went-by-an-old-answer.md) `rollback` could say that there was nothing to roll back
+- [S36](bugs/S36-a-failed-up-erased-what-was-confirmed.md) A first `up` that failed erased what had been confirmed meanwhile
+- [S37](bugs/S37-members-and-witness-ignored-drains.md) `members` and `witness` counted on nodes that had been drained
+- [S38](bugs/S38-drain-forgot-members-outside-the-file.md) `drain` broke a quorum if a dead member was not in the cluster file
+- [S39](bugs/S39-changed-passwords-held-up-logins.md) After `change-password`, failovers were late and a stranger could hold up every login
+- [S40](bugs/S40-replay-of-files-ignored-its-options.md) `replay --files` ignored `--outputs`, `--order` and `--diff`

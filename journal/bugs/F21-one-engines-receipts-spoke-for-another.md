@@ -1,6 +1,6 @@
 # F21: One engine's receipts let the archive drop what another engine of the session lacked
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a review of the drop copy's receipts, by reading.
 
@@ -30,3 +30,7 @@ In `UndeliveredOutputTest`, `aReportStaysUntilEachOfTheFirmsEnginesHasIt` and th
 
 After an engine has left for good, or has changed its SenderCompID, its session's reports are kept for a day as undelivered, which raises that alert once. That includes each restart of a `DropCopyClient` that has no name.
 Each entry of a report of deliveries is four bytes longer, between front ends and replicas and on to the snapshotters.
+
+## Still open
+
+Replacing both snapshotters' disks in turn forgets an engine that is away, which can then lose reports; and engines with one SenderCompID count as one. No test shows either yet.

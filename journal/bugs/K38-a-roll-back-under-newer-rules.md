@@ -1,6 +1,6 @@
 # K38: Going back to an older binary while the newer rules were in use was not refused beforehand
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
 
@@ -26,3 +26,7 @@ The key of any other node can have up to 1,024 false notes written in each life 
 ## Cost
 
 None.
+
+## Still open
+
+After 1,024 actions at one node in an outage, the copy of a performed action's record can be dropped, and is lost if that node then loses its disk. No test shows it yet.

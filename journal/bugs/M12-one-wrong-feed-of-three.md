@@ -57,4 +57,4 @@ so a short timeout can run out. An operator's price lasts only until two feeds h
 ## Still open
 
 When two price feeds of three have stopped, the index and liquidation stand still until one returns or an operator disables their sessions, and the whole move meanwhile counts as one, so the fund can lose.
-No rule can tell that from a wrong feed beside two that cannot be heard: `BrokenFeedTest.aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.
+No rule can tell that from a wrong feed beside two that cannot be heard: `BrokenFeedTest.aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`. At a new listing the first feed to speak is believed alone, so one feed's key can rob the fund. No test shows that yet.

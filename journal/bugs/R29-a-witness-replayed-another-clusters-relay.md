@@ -1,6 +1,6 @@
 # R29: A witness replayed the stream of another cluster's relay
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the tester who runs the outsider, with a whole machine on an earlier cluster's disks.
 
@@ -24,3 +24,7 @@ A relay is *vouched for* once it has taken a block from a majority of sequencers
 ## Cost
 
 After an outage in which all relays have restarted, a replica without files begins its replay only once there is a quorum, as one with files does. A relay's status has a new flag.
+
+## Still open
+
+A sound relay can skip to the stream of one that has another cluster's disk and has got further, and the venue's state and snapshots can then be lost; `replay` can also print that cluster's records. No test shows it yet.
