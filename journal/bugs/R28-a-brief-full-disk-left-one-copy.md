@@ -1,6 +1,6 @@
 # R28: A disk that was full for seconds left one copy of undelivered fills
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -24,7 +24,8 @@ The marks stay while the disk is short, or a disk that is too small would never 
 
 ## Cost
 
-A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not all fit, the oldest is dropped again. Room is looked at once a second, so a replay that writes half of the reserve in that time can fill the disk and stop its node, as once with a reserve of 10 MB.
+A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not all fit, the oldest is dropped again. A replay pauses for up to a second whenever it outruns the making of room.
+What is thinned while the core is behind is written once more when it has caught up. An older binary drops such a file only for room.
 While every snapshotter's disk is full at once, such output is still `gone`, and for good if the stream drops its records meanwhile.
 
 ## Review
@@ -35,6 +36,8 @@ The oldest now goes first even if a replay is only just making it, and on a full
 Reading the archive found two more ways to be left with one copy. `archived_after` said that a wiped snapshotter had no gap until it had its first chunk, and the runbook goes by that before the other disk is replaced.
 And a chunk's name was not forced to the disk before history could go for it. `UndeliveredOutputTest.aWipedArchiveDoesNotSayThatItHasNoGap` and `aChunksNameIsOnTheDiskBeforeHistoryMayGoForIt` failed before. The cost is one more fsync for each chunk.
 
-## Still open
+The same tester saw **a replay fill the disk and stop its node,** since room was looked at once a second. Nor was it looked at while nothing undelivered was held, so a replay could write a whole archive's worth into any room.
+The writer now looks after each chunk, and waits below a quarter of the reserve (`DiskRoom`). `UndeliveredOutputTest.aFastReplayDoesNotFillTheDisk` and `norDoesAnyReplayOfAGapThoughItRunsToItsEnd` failed before.
 
-A replay of dropped output once filled a snapshotter's disk and stopped it, with `output_reserve_mb` lowered from 1,024 to 10. By reading, output that is thinned for room during a replay may also expire early. `UndeliveredOutputTest.aFastReplayDoesNotFillTheDisk` shows the first and is expected to fail; no test shows the second yet.
+**Output that was thinned during a replay expired early,** since it was dated by the core's time, which then lay in the past. An engine that was heard of meanwhile was forgotten early for the same reason.
+Neither is now dated until the core has caught up. `UndeliveredOutputTest.whatIsThinnedDuringAReplayHasItsWholeDay` and `anEngineThatIsHeardOfDuringAReplayHasItsWholeDayToo` failed before.

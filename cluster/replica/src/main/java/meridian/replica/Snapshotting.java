@@ -134,7 +134,7 @@ final class Snapshotting {
     }
 
     void poll(long nowNanos, Follower follower, Progress progress, long oldestRecord) {
-        archive.onVenueTime(follower.summary().timeNanos());
+        archive.onVenueTime(follower.summary().timeNanos(), progress.current(nowNanos));
         if (mayServe.getAsBoolean()) {
             refill.poll(
                     nowNanos, coreStart); // A chunk of this history would vouch for unjudged ones at the next start.

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import meridian.core.DamagedStateException;
 import meridian.platform.Node;
 import meridian.platform.disk.ScrubBudget;
@@ -20,6 +19,7 @@ final class ArchiveUpkeep {
 
     private final Node node;
     private final ChunkStore store;
+    private final DiskRoom room;
     private final UndeliveredOutput undelivered;
     private final ScrubBudget budget;
     private final ChunkReader reader = new ChunkReader();
@@ -30,10 +30,11 @@ final class ArchiveUpkeep {
     private volatile boolean busy;
     private volatile boolean closed;
 
-    ArchiveUpkeep(Node node, ChunkStore store, LongSupplier freeBytes) {
+    ArchiveUpkeep(Node node, ChunkStore store, DiskRoom room) {
         this.node = node;
         this.store = store;
-        undelivered = new UndeliveredOutput(node, store, freeBytes);
+        this.room = room;
+        undelivered = new UndeliveredOutput(node, store, room);
         budget = new ScrubBudget(node);
         unindexed = store.holdings().sound().toList().iterator();
         dueNanos = node.clock().nanoTime();
@@ -49,7 +50,7 @@ final class ArchiveUpkeep {
     void lookForRoom(long nowNanos) {
         if (store.awaitsRoom()) {
             startIfDue(nowNanos, () -> {
-                undelivered.measureRoom();
+                room.measure();
                 busy = false;
             });
         }
@@ -76,8 +77,7 @@ final class ArchiveUpkeep {
                 indexSome();
             }
             if (!closed && store.venueSecond() != 0) {
-                store.engines()
-                        .save(store.venueSecond()); // Last, so that a full disk does not keep room from being made.
+                store.saveEngines(); // Last, so that a full disk does not keep room from being made.
             }
         } catch (IOException | DamagedStateException e) {
             node.admin().event("archive_upkeep_failed", store.throughSequence(), e.toString());

@@ -31,6 +31,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private record Unwritten(Chunk chunk, Stamp stamp, OutputBatch batch) {}
 
     private final ChunkStore store;
+    private final DiskRoom room;
     private final LongFunction<Stamp> stamps;
     private final Executor background;
     private final BooleanSupplier cutWanted;
@@ -56,6 +57,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
 
     ArchiveWriter(
             ChunkStore store,
+            DiskRoom room,
             long afterSequence,
             LongFunction<Stamp> stamps,
             int batchBytes,
@@ -65,6 +67,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         this.mayPublish = mayPublish;
         this.stamps = stamps;
         this.store = store;
+        this.room = room;
         this.background = background;
         this.cutWanted = cutWanted;
         this.batchBytes = batchBytes;
@@ -121,7 +124,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             cut(appliedSequence);
         }
         Chunk oldest = uncertified.peek();
-        if (!unwritten.isEmpty() || oldest != null && oldest.throughSequence() <= certified) {
+        if (mayWrite() || oldest != null && oldest.throughSequence() <= certified) {
             schedule();
         }
     }
@@ -153,10 +156,15 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             background.execute(() -> {
                 do {
                     writeOut();
-                } while (!unwritten.isEmpty() && !closed && damage == null);
+                } while (mayWrite() && !closed && damage == null);
                 scheduled.set(false);
             });
         }
+    }
+
+    /** Batches wait in memory while the core waits for room, unless the disk has none that is still to be certified. */
+    private boolean mayWrite() {
+        return !unwritten.isEmpty() && (uncertified.isEmpty() || !store.awaitsRoom());
     }
 
     private synchronized void writeOut() {
@@ -164,8 +172,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             return;
         }
         try {
-            Unwritten next = unwritten.peek();
-            if (next != null) {
+            if (mayWrite()) {
+                Unwritten next = unwritten.element();
                 Chunk chunk = next.chunk();
                 long bytes = files.write(store.placeFor(chunk), next.stamp(), next.batch());
                 uncertified.add(new Chunk(chunk.afterSequence(), chunk.throughSequence(), bytes));
@@ -196,6 +204,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private void noteOldestUncertified() {
         store.wholeUncertifiedAfter(
                 uncertified.isEmpty() ? Long.MAX_VALUE : uncertified.peek().afterSequence());
+        room.measure();
     }
 
     /** Discards whatever is not published. A core that was fenced may have got it wrong, and replay makes it again. */

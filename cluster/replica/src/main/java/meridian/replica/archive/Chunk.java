@@ -13,10 +13,13 @@ import net.jpountz.lz4.LZ4Factory;
  * A file with the output of the records after one number and through another, sorted by stream and number. It has
  * compressed pages, then an index with each page's first message, then a footer; {@code docs/stream.md} has the layout.
  *
- * @param thinnedAtSecond the venue time at which all but the undelivered messages were taken out, or {@link #WHOLE}
+ * @param thinnedAtSecond the venue time at which all but the undelivered messages were taken out, or {@link #WHOLE} or {@link #UNDATED}
  */
 record Chunk(long afterSequence, long throughSequence, long bytes, long thinnedAtSecond) {
     static final long WHOLE = -1;
+    /** For a chunk that was thinned while the core was behind. It is far in the future, so nothing ages from it. */
+    static final long UNDATED = 999_999_999_999L;
+
     static final int FORMAT = 0x4D52_4133;
     static final String FORMAT_NAME = "MRA3";
     static final int FOOTER_BYTES = 12;

@@ -47,6 +47,7 @@ final class ChunkStore implements ArchivedFiles {
     private volatile BiConsumer<Chunk, String> onDamage = (chunk, damage) -> {};
     private volatile Holdings holdings;
     private volatile long venueSecond;
+    private volatile long presentSecond = Chunk.UNDATED;
     private volatile boolean awaitsRoom;
     private volatile boolean shortOfRoom;
     private volatile long replayableAfter;
@@ -154,8 +155,26 @@ final class ChunkStore implements ArchivedFiles {
         return venueSecond;
     }
 
-    void venueSecond(long second) {
+    void venueSecond(long second, boolean current) {
         venueSecond = second;
+        presentSecond = current ? second : Chunk.UNDATED;
+    }
+
+    void saveEngines() throws IOException {
+        long present = presentSecond;
+        engines.save(present == Chunk.UNDATED ? venueSecond : present, present != Chunk.UNDATED);
+    }
+
+    /** Thins one undated chunk again, which begins its day. False if there is none, or the core is still behind. */
+    boolean dateOne() throws IOException {
+        Optional<Chunk> undated = holdings.thinned.stream()
+                .filter(chunk -> chunk.thinnedAtSecond() == Chunk.UNDATED)
+                .findFirst();
+        if (undated.isEmpty() || presentSecond == Chunk.UNDATED) {
+            return false;
+        }
+        thin(undated.get());
+        return true;
     }
 
     /** Whether the disk has no room for more uncertified output. */
@@ -176,9 +195,18 @@ final class ChunkStore implements ArchivedFiles {
         wholeUncertifiedAfter = sequence;
     }
 
+    boolean hasWholeUncertified() {
+        return wholeUncertifiedAfter != Long.MAX_VALUE;
+    }
+
+    /** Whether a replay has written output that is older than the archive's end. */
+    boolean isFillingAGap() {
+        return wholeUncertifiedAfter < throughSequence();
+    }
+
     /** The room for whole chunks that are not yet certified. On a full disk those of a gap have none, since newer output would pay for it. */
     long roomForUncertified() {
-        return shortOfRoom && wholeUncertifiedAfter < throughSequence() ? 0 : maxBytes;
+        return shortOfRoom && isFillingAGap() ? 0 : maxBytes;
     }
 
     /** Whether a replay is making output that is older than this chunk's. */
@@ -230,7 +258,7 @@ final class ChunkStore implements ArchivedFiles {
             Chunk chunk = thinnedEarly.remove();
             publish(
                     chunk.uncertifiedPath(directory),
-                    new Chunk(chunk.afterSequence(), chunk.throughSequence(), chunk.bytes(), venueSecond));
+                    new Chunk(chunk.afterSequence(), chunk.throughSequence(), chunk.bytes(), presentSecond));
         }
     }
 
@@ -275,7 +303,9 @@ final class ChunkStore implements ArchivedFiles {
             markDamaged(chunk, damage.getMessage());
             return;
         }
-        install(draft, chunk.isWhole() ? thinnedFrom(chunk.withBytes(bytes)) : chunk.withBytes(bytes), chunk);
+        long second = chunk.thinnedAtSecond() == Chunk.UNDATED ? presentSecond : chunk.thinnedAtSecond();
+        Chunk left = new Chunk(chunk.afterSequence(), chunk.throughSequence(), bytes, second);
+        install(draft, chunk.isWhole() ? thinnedFrom(left) : left, chunk);
     }
 
     private long copyOwed(Path from, Path to) throws IOException {
@@ -307,7 +337,7 @@ final class ChunkStore implements ArchivedFiles {
                 joins ? last.afterSequence() : whole.afterSequence(),
                 whole.throughSequence(),
                 whole.bytes(),
-                joins && whole.isEmpty() ? last.thinnedAtSecond() : venueSecond);
+                joins && whole.isEmpty() ? last.thinnedAtSecond() : presentSecond);
     }
 
     /** Gives up this thinned chunk, and the hope of copying anything older. */

@@ -154,9 +154,13 @@ final class Engines {
         ofFirm.values().removeIf(List::isEmpty);
     }
 
-    /** Blocks on the disk. A new name is durable before the old one goes. */
-    void save(long venueSecond) throws IOException {
-        Set<String> wanted = review(venueSecond);
+    /**
+     * Blocks on the disk. A new name is durable before the old one goes.
+     *
+     * @param isPresent false if that time may be long past. No engine's silence then begins
+     */
+    void save(long venueSecond, boolean isPresent) throws IOException {
+        Set<String> wanted = review(venueSecond, isPresent);
         if (wanted == null) {
             return;
         }
@@ -179,11 +183,11 @@ final class Engines {
     }
 
     /** Returns the files that there should be, or null if they are there. */
-    private synchronized Set<String> review(long venueSecond) {
+    private synchronized Set<String> review(long venueSecond, boolean isPresent) {
         List<Engine> all = ofFirm.values().stream().flatMap(List::stream).toList();
         for (Engine engine : all) {
             if (engine.heardLately) {
-                engine.heardLately = false;
+                engine.heardLately = !isPresent;
                 engine.heardSecond = Math.max(engine.heardSecond, venueSecond);
             }
             if (engine.heardSecond > engine.savedSecond) {

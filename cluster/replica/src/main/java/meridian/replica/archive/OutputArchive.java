@@ -31,16 +31,20 @@ public final class OutputArchive {
 
     private final Node node;
     private final ChunkStore store;
+    private final DiskRoom room;
+    private final int batchBytes;
     private final BooleanSupplier mayServe;
     private volatile long coreStart;
     private volatile boolean cutWanted;
     private long earlyCutNanos;
 
-    private OutputArchive(Node node, BooleanSupplier mayServe) throws IOException {
+    private OutputArchive(Node node, BooleanSupplier mayServe, LongSupplier freeBytes) throws IOException {
         this.node = node;
         this.mayServe = mayServe;
         this.store = new ChunkStore(
                 node.config().directory().resolve("output"), node.cluster().bytes(Setting.OUTPUT_ARCHIVE_MB));
+        batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
+        room = new DiskRoom(node, store, freeBytes, batchBytes);
         requireOwnFormat();
         this.earlyCutNanos = node.clock().nanoTime() - EARLY_CUT_NANOS;
     }
@@ -67,7 +71,7 @@ public final class OutputArchive {
     static OutputArchive start(Node node, BooleanSupplier mayServe, LongSupplier freeBytes) {
         OutputArchive archive;
         try {
-            archive = new OutputArchive(node, mayServe);
+            archive = new OutputArchive(node, mayServe, freeBytes);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the output archive: " + e.getMessage(), e);
         }
@@ -85,7 +89,7 @@ public final class OutputArchive {
                 "archive_unmended",
                 "Damaged files of output that await a sound copy",
                 () -> store.holdings().damaged.size());
-        ArchiveUpkeep upkeep = new ArchiveUpkeep(node, store, freeBytes);
+        ArchiveUpkeep upkeep = new ArchiveUpkeep(node, store, archive.room);
         Network network = node.newNetwork();
         node.run(
                 "archive",
@@ -94,9 +98,13 @@ public final class OutputArchive {
         return archive;
     }
 
-    /** Undelivered output ages by it. For any thread. */
-    public void onVenueTime(long venueNanos) {
-        store.venueSecond(TimeUnit.NANOSECONDS.toSeconds(venueNanos));
+    /**
+     * Undelivered output ages by it. For any thread.
+     *
+     * @param current false if the core is behind, as in a replay, so that its time may be long past
+     */
+    public void onVenueTime(long venueNanos, boolean current) {
+        store.venueSecond(TimeUnit.NANOSECONDS.toSeconds(venueNanos), current);
     }
 
     public ArchivedFiles files() {
@@ -155,8 +163,8 @@ public final class OutputArchive {
                             sequence,
                             "the output since " + resumeAfter() + " must be copied from another snapshotter");
         }
-        int batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
-        return new ArchiveWriter(store, sequence, stamps, batchBytes, node.background(), this::takeCutWanted, mayServe);
+        return new ArchiveWriter(
+                store, room, sequence, stamps, batchBytes, node.background(), this::takeCutWanted, mayServe);
     }
 
     /** Whether somebody has asked for output that may still be in memory. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import meridian.platform.Admin;
 import meridian.platform.Node;
 import meridian.platform.Setting;
@@ -19,7 +18,6 @@ final class UndeliveredOutput {
     /** An hour of a day. */
     private static final int WARNING_SHARE = 24;
 
-    private static final int WARNING_RESERVES = 4;
     /** With less, what is fetched again would soon be dropped again. */
     private static final int REFILL_RESERVES = 2;
 
@@ -28,7 +26,7 @@ final class UndeliveredOutput {
 
     private final ChunkStore store;
     private final Admin admin;
-    private final LongSupplier freeBytes;
+    private final DiskRoom room;
     private final long keepSeconds;
     private final long reserveBytes;
     private final boolean mayDropUncertified;
@@ -41,9 +39,9 @@ final class UndeliveredOutput {
     private volatile boolean atRisk;
     private volatile long dropped;
 
-    UndeliveredOutput(Node node, ChunkStore store, LongSupplier freeBytes) {
+    UndeliveredOutput(Node node, ChunkStore store, DiskRoom room) {
         this.store = store;
-        this.freeBytes = freeBytes;
+        this.room = room;
         admin = node.admin();
         keepSeconds = node.cluster().get(Setting.UNDELIVERED_KEEP_S);
         reserveBytes = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
@@ -64,13 +62,12 @@ final class UndeliveredOutput {
         if (store.venueSecond() == 0) {
             return false;
         }
-        if (store.hasDroppedForRoom() && freeBytes.getAsLong() >= REFILL_RESERVES * reserveBytes) {
+        if (store.hasDroppedForRoom() && room.freeBytes() >= REFILL_RESERVES * reserveBytes) {
             store.onRoomAgain();
         }
         List<Chunk> thinned = store.holdings().thinned;
-        long free = measureRoom();
-        boolean shortOfRoom = free < WARNING_RESERVES * reserveBytes;
-        store.shortOfRoom(shortOfRoom);
+        long free = room.measure();
+        boolean shortOfRoom = room.isShort(free);
         if (shortOfRoom != (shortSinceNanos != NEVER)) {
             shortSinceNanos = shortOfRoom ? nowNanos : NEVER;
             thinnedAgainThrough = 0;
@@ -78,17 +75,8 @@ final class UndeliveredOutput {
         warn(shortOfRoom, thinned.stream().takeWhile(this::isOld).anyMatch(this::hasBeenWarnedOf));
         return (store.isTooLarge() && store.thinOldest())
                 || (shortOfRoom && makeRoom(thinned, free, nowNanos))
-                || dropWhatIsOld(thinned, nowNanos);
-    }
-
-    /** Says whether the core must wait, and returns the free bytes as far as they matter. */
-    long measureRoom() {
-        List<Chunk> thinned = store.holdings().thinned;
-        boolean anyOwed = thinned.stream().anyMatch(chunk -> !chunk.isEmpty()) || store.owesUncertified();
-        long free = anyOwed ? freeBytes.getAsLong() : Long.MAX_VALUE;
-        // The stream still has the records of uncertified output, so waiting loses nothing.
-        store.awaitsRoom(free < reserveBytes && thinned.isEmpty() && !mayDropUncertified);
-        return free;
+                || dropWhatIsOld(thinned, nowNanos)
+                || (free >= reserveBytes && store.dateOne());
     }
 
     private void warn(boolean shortOfRoom, boolean old) {

@@ -54,6 +54,7 @@ final class SimulatedArchives {
     long head;
     long certifiedAtMost = Long.MAX_VALUE;
     long venueAheadNanos;
+    long coreBehindNanos;
     boolean mayServe = true;
     /** Of a disk that holds nothing else. */
     long diskBytes = Long.MAX_VALUE;
@@ -202,7 +203,7 @@ final class SimulatedArchives {
             PeerClient peers = new PeerClient(network, node.clock());
             ArchiveRefill refill = archive.newRefill(peers, tasks::add, stamp -> false);
             node.run("replica", network, slowly(nowNanos -> {
-                archive.onVenueTime(scheduler.epochNanos() + venueAheadNanos);
+                archive.onVenueTime(scheduler.epochNanos() + venueAheadNanos - coreBehindNanos, coreBehindNanos == 0);
                 try {
                     writer.advance(head, Math.min(head, certifiedAtMost));
                 } catch (DamagedStateException e) {

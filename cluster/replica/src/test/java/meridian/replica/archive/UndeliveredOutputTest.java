@@ -16,6 +16,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.protocol.Channel;
 import meridian.replica.archive.SimulatedArchives.Reading;
 import meridian.replica.peer.ArchivedFiles;
 import org.agrona.IoUtil;
@@ -23,6 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -190,6 +192,50 @@ class UndeliveredOutputTest {
         assertThat(atRisk()).isFalse();
     }
 
+    @ParameterizedTest(name = "restarted: {0}")
+    @ValueSource(booleans = {false, true})
+    void whatIsThinnedDuringAReplayHasItsWholeDay(boolean restarted) {
+        venue = new SimulatedArchives(layout());
+        venue.produce(RESPONSE, BUSY, 10);
+        venue.cut();
+        venue.coreBehindNanos = HOURS.toNanos(20);
+        overfill();
+        for (int each = 0; restarted && each < 2; each++) {
+            venue.kill(each);
+            venue.start(each);
+        }
+        venue.coreBehindNanos = 0;
+        venue.runMillis(5_000);
+
+        venue.venueAheadNanos = HOURS.toNanos(21);
+        venue.runMillis(MINUTES.toMillis(61));
+        venue.expectMessages(RESPONSE, BUSY, 1, 10);
+
+        venue.venueAheadNanos = HOURS.toNanos(25);
+        venue.runMillis(MINUTES.toMillis(61));
+        assertThat(venue.read(RESPONSE, BUSY, 1, 1).oldestRetained).isEqualTo(11);
+    }
+
+    @Test
+    void anEngineThatIsHeardOfDuringAReplayHasItsWholeDayToo() {
+        startWithUndeliveredOutput();
+        venue.venueAheadNanos = HOURS.toNanos(22);
+        venue.coreBehindNanos = HOURS.toNanos(30);
+        venue.runMillis(5_000);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 0, 0);
+        venue.runMillis(5_000);
+        venue.coreBehindNanos = 0;
+        venue.runMillis(5_000);
+        venue.venueAheadNanos = HOURS.toNanos(25);
+        venue.runMillis(MINUTES.toMillis(61));
+
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 10);
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 1, 10);
+    }
+
     @Test
     void whatHasGoneOnPurposeIsNotTakenForAGapAfterARestart() {
         startWithUndeliveredOutput();
@@ -306,9 +352,8 @@ class UndeliveredOutputTest {
         venue.expectMessages(RESPONSE, BUSY, 1, 10);
     }
 
-    /** With a second between chunks, there is always room. */
+    /** Upkeep looks at the room only once a second. */
     @Test
-    @ExpectedToFail(value = "R28: room is looked at only once a second", withExceptions = AssertionError.class)
     void aFastReplayDoesNotFillTheDisk() throws IOException {
         int chunks = 100;
         venue = new SimulatedArchives(layout().set(Setting.OUTPUT_RESERVE_MB, 1));
@@ -338,6 +383,47 @@ class UndeliveredOutputTest {
                 assertThat(written).as("bytes on the disk").isLessThan(venue.diskBytes);
                 // The simulated disk does not count uncertified files by itself.
                 venue.junkBytes[0] = written - venue.snapshotters[0].usedBytes();
+            }
+        }
+    }
+
+    /** With more room for whole chunks than the disk has, and nothing held that is owed. Responses may go here, or the core would wait. */
+    @ParameterizedTest
+    @EnumSource(names = {"FEED", "RESPONSE"})
+    void norDoesAnyReplayOfAGapThoughItRunsToItsEnd(Channel channel) throws IOException {
+        int chunks = 160;
+        venue = new SimulatedArchives(layout().set(Setting.OUTPUT_ARCHIVE_MB, 8)
+                .set(Setting.OUTPUT_RESERVE_MB, 3)
+                .set(Setting.DROP_UNARCHIVED_HISTORY, channel == RESPONSE ? 1 : 0));
+        venue.kill(0);
+        venue.kill(1);
+        venue.head = 800L * chunks;
+        venue.start(0);
+        venue.produce(FEED, BUSY, 10);
+        venue.cut();
+        venue.snapshotters[0].writer.close();
+        leaveFree(6 << 20);
+
+        ArchiveWriter replay = venue.snapshotters[0].archive.writerAfter(0, SimulatedArchives::stampAt);
+        Random bits = new Random(1);
+        UnsafeBuffer message = new UnsafeBuffer(new byte[SimulatedArchives.MESSAGE_BYTES]);
+        for (long sequence = 1; sequence <= 800L * chunks; sequence++) {
+            bits.nextBytes(message.byteArray());
+            message.putLong(8, sequence);
+            replay.onOutput(channel, AWAY, sequence, message, 0, message.capacity());
+            if (sequence % 800 == 0) {
+                replay.cut(sequence);
+                int waitedMillis = 0;
+                do {
+                    venue.runMillis(5);
+                    replay.advance(sequence, 0);
+                    long written = venue.snapshotters[0].files().stream()
+                            .mapToLong(file -> file.toFile().length())
+                            .sum();
+                    assertThat(written).as("bytes on the disk").isLessThan(venue.diskBytes - (1 << 19));
+                    venue.junkBytes[0] = written - venue.snapshotters[0].usedBytes();
+                    assertThat(waitedMillis += 5).isLessThan(5_000);
+                } while (!replay.hasRoom());
             }
         }
     }
