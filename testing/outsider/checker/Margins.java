@@ -6,11 +6,11 @@ import java.util.Map;
 
 /**
  * Margin on the perpetuals, by docs/rules.md, sections 7 and 8. Marks come from the feeds, open orders from traders' own responses, and positions
- * from the ledger. It judges new orders, liquidations and answers, until the first funding. It does not predict matching, or how much is liquidated.
+ * from the ledger. It judges new orders, liquidations and answers. It does not predict matching, or how much is liquidated.
  */
 final class Margins {
     private static final int BUY = 1, GOOD_TILL_CANCEL = 1, POST_ONLY = 4, INSUFFICIENT_MARGIN = 18, FOR_A_LIQUIDATION = 9;
-    private static final long[] NO_POSITION = new long[2];
+    private static final long[] NO_POSITION = new long[3];
 
     private record Event(int session, byte[] message) {
         long sequence() { return Bytes.i64(message, 0); }
@@ -63,7 +63,7 @@ final class Margins {
         while (applied < events.size() && events.get(applied).sequence() <= sequence) applied++;
         List<Event> record = events.subList(first, applied);
         for (Event event : record) if (Bytes.template(event.message) == Bytes.FILLED && Bytes.i64(event.message, 24) != 0) of(event.session).lastTraded = sequence;
-        if (ledger.isExactAt(sequence)) record.forEach(this::judge);
+        record.forEach(this::judge);
         record.forEach(this::apply);
     }
 
@@ -153,7 +153,7 @@ final class Margins {
 
     long equity(int id) {
         long equity = ledger.of(id).free(Market.MARGIN);
-        for (int book = market.spotBooks + 1; book <= market.books(); book++) equity += mark(book) * position(id, book)[0] * Market.MULTIPLIER - position(id, book)[1];
+        for (int book = market.spotBooks + 1; book <= market.books(); book++) equity += mark(book) * position(id, book)[0] * Market.MULTIPLIER - position(id, book)[1] - ledger.owed(book, position(id, book));
         return equity;
     }
 
