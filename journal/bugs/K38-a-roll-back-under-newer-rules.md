@@ -21,7 +21,7 @@ Replicas show `rules_in_use`. `upgrade` asks the release's own classes for its r
 `StopSafetyTest.aReleaseThatLacksTheRulesInUseStopsNoReplica` and `LiveUpgradeTest`.
 
 A review tried the two paths with no key, a revoked key and a front end's. Only the last gets anything: it can leave notes under its own name, which it could have sequenced itself.
-The key of any other node can have up to 1,024 false notes written in each life of another node, or an altered copy of one that was lost. Each says which node it came from.
+The key of any other node can have up to 2,048 false notes written in each life of another node, or an altered copy of one that was lost. Each says which node it came from.
 
 ## Cost
 

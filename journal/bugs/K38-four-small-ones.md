@@ -30,15 +30,18 @@ A tester of that fix found that a script which kept trying a refused command fil
 For a while a full keeper dropped the earlier of two copies with the same operator and words. A tester of that fix, on real processes, found that it dropped the records of actions that had been performed,
 which were lost with their node's disk: a keeper cannot tell those from refused ones. Lost data is worse than a refusal, so that was undone. `aFullKeeperDropsNoCopyAndTakesMoreOnceTheyAreMovedAside` failed before.
 
+A keeper now has 1,024 more places, which are closed to a note if it has 16 with the same operator and words. So a script that repeats one command locks out only itself, and nothing is dropped.
+Some limit must remain while every attempt has a record and a disk has an end. `aCommandThatWasTriedOverAndOverLeavesRoomForAnother` failed before. It used to ask that a copy be dropped, and now asks that all be kept.
+
 ## Test
 `NodeActionsTest`, `RewindTest`, `LostMajorityTest.aRelayThatStartsAmongRemovedMembersIsNotReady` and `DeletionOrderTest`, which all failed before. There are no reproductions.
 `NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum` failed before the copies were made. `ActionCopiesTest` has them with keys, and who may hand one back.
 Its `aNodeThatReachesNobodyDoesNotAct` and `aCopyOnItsOwnMachineIsNotEnoughWhereThereIsAnother` failed before actions were refused.
 
 ## Cost
-An action waits for its note to be sequenced, or else for up to 1.2 s more, and is refused after about 5 s. So the nodes of a machine that is cut off from all the others cannot be drained, and the last machine left needs a node on a second before `override`, `put-back` or `accept-state`. The admin port has two paths for other nodes. Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
+An action waits for its note to be sequenced, or else for up to 1.2 s more, and is refused after about 5 s. So the nodes of a machine that is cut off from all the others cannot be drained, and the last machine left needs a node on a second before `override`, `put-back` or `accept-state`. A keeper may have 2,048 small files for each node, and a node takes back as many. The admin port has two paths for other nodes. Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
 
 ## Still open
 
-After 1,024 actions at one node in one outage, refused ones included, that node refuses every action, even `override` and `put-back` (`ActionCopiesTest.aCommandThatWasTriedOverAndOverLeavesRoomForAnother`).
-No record is lost, but the operator has to make room by hand, as the runbook for a lost quorum says.
+Once a node has been asked for 1,024 actions in one outage, refused ones included, it refuses any that it has had 16 times in the same words from the same operator, and after 2,048 it refuses all (`ActionCopiesTest.aCommandThatWasTriedOverAndOverIsStillTaken`).
+No record is lost, but the operator has to give another `--reason` or make room by hand, as the runbook for a lost quorum says.

@@ -43,7 +43,11 @@ public final class ActionCopies {
     private static final long LAST_PATIENCE_MILLIS = 4_000;
 
     private static final long ROUND_MILLIS = 1_000;
-    private static final int MOST_KEPT_FOR_EACH = 1_024;
+    private static final int MOST_KEPT_FOR_EACH = ActionRecorder.MAX_TAKEN_BACK;
+    /** The other places are closed to repeats, or a script that keeps trying one command would lock out those that end the outage. */
+    private static final int PLACES_FOR_ANY = MOST_KEPT_FOR_EACH / 2;
+
+    private static final int MOST_IN_THE_SAME_WORDS = 16;
 
     private final LiveNode node;
     private final ActionRecorder recorder;
@@ -81,9 +85,9 @@ public final class ActionCopies {
         Note note = recorder.record(operator, action);
         await(note.sequenced(), SEQUENCE_PATIENCE_MILLIS);
         if (!note.sequenced().isDone() && !copy(note)) {
-            throw new OperatorException(
-                    "nothing was done, since no other machine could be given the record of it."
-                            + " Start a sequencer, relay or replica on one, mend the way there, or make room in its action-copies/");
+            throw new OperatorException("nothing was done, since no other machine could be given the record of it."
+                    + " Start a sequencer, relay or replica on one, or mend the way there. If this command was tried very often,"
+                    + " give another --reason, or make room in that node's action-copies/");
         }
     }
 
@@ -155,12 +159,29 @@ public final class ActionCopies {
     private synchronized Object keep(String owner, Map<String, String> parameters) throws IOException {
         byte[] note = noteIn(parameters);
         int ownerId = named(owner).id();
-        if (kept().filter(file -> ownerOf(file) == ownerId).count() >= MOST_KEPT_FOR_EACH) {
+        List<File> copies = kept().filter(file -> ownerOf(file) == ownerId).toList();
+        if (copies.size() >= MOST_KEPT_FOR_EACH || copies.size() >= PLACES_FOR_ANY && isOftenAmong(copies, note)) {
             throw new OperatorException("it keeps too many notes of " + owner + " already");
         }
         ActionRecorder.save(directory.resolve(ownerId + "_" + ActionRecorder.requestedAt(note)), note);
         startHandingBack();
         return Map.of();
+    }
+
+    private boolean isOftenAmong(List<File> copies, byte[] note) {
+        return copies.stream()
+                        .filter(copy -> hasTheWordsOf(copy, note))
+                        .limit(MOST_IN_THE_SAME_WORDS)
+                        .count()
+                == MOST_IN_THE_SAME_WORDS;
+    }
+
+    private boolean hasTheWordsOf(File copy, byte[] note) {
+        try {
+            return ActionRecorder.haveTheSameWords(read(copy), note);
+        } catch (IOException | IllegalArgumentException goneOrCutShort) {
+            return false;
+        }
     }
 
     private void startHandingBack() {

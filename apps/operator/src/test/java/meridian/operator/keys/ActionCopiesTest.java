@@ -163,21 +163,54 @@ class ActionCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K38: repeats fill a keeper, which may drop none", withExceptions = IOException.class)
     void aCommandThatWasTriedOverAndOverLeavesRoomForAnother() throws IOException {
+        List<String> kept = fillWithRepeatsOfADrain(1_024);
+
+        undrain();
+
+        assertThat(drains).hasValue(2);
+        assertThat(filesIn(relay, "action-copies")).hasSize(1_025).containsAll(kept);
+    }
+
+    @Test
+    void whichCannotUseUpTheRestEither() throws IOException {
+        fillWithRepeatsOfADrain(1_024);
+        for (int repeat = 0; repeat < 16; repeat++) {
+            undrain();
+        }
+
+        assertThatThrownBy(this::undrain).hasMessageContaining("nothing was done");
+        assertThat(filesIn(relay, "action-copies")).hasSize(1_024 + 16);
+    }
+
+    @Test
+    void newWordsDoNotFillAKeepersDisk() throws IOException {
+        List<String> kept = fillWithRepeatsOfADrain(2_048);
+
+        assertThatThrownBy(this::undrain).hasMessageContaining("nothing was done");
+        assertThat(filesIn(relay, "action-copies")).hasSameElementsAs(kept);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K38: repeats fill a keeper, which may drop none", withExceptions = IOException.class)
+    void aCommandThatWasTriedOverAndOverIsStillTaken() throws IOException {
+        List<String> kept = fillWithRepeatsOfADrain(1_024);
+
+        drain();
+
+        assertThat(drains).hasValue(2);
+        assertThat(filesIn(relay, "action-copies")).containsAll(kept);
+    }
+
+    private List<String> fillWithRepeatsOfADrain(int count) throws IOException {
         relay = start("relay-1");
         drain();
         Path copies = relay.config().directory().resolve("action-copies");
         Path first = copies.resolve(filesIn(relay, "action-copies").get(0));
-        for (int repeat = 1; repeat < 1_024; repeat++) {
+        for (int repeat = 1; repeat < count; repeat++) {
             Files.copy(first, copies.resolve(frontEnd.config().id() + "_" + repeat));
         }
-
-        new AdminClient(cluster.keys()).action(frontEnd.config(), "drain", Map.of("on", false));
-
-        assertThat(drains).hasValue(2);
-        assertThat(filesIn(relay, "action-copies")).hasSize(1_024);
-        assertThat(first).as("the newest of the repeats").exists();
+        return filesIn(relay, "action-copies");
     }
 
     /** The other machine is known only from the file on the disk, as it is before {@code readdress}. */
@@ -216,6 +249,10 @@ class ActionCopiesTest {
 
     private void drain() throws IOException {
         new AdminClient(cluster.keys()).action(frontEnd.config(), "drain", Map.of());
+    }
+
+    private void undrain() throws IOException {
+        new AdminClient(cluster.keys()).action(frontEnd.config(), "drain", Map.of("on", false));
     }
 
     private void replaceTheFrontEndsDisk() {

@@ -38,7 +38,7 @@ public final class ActionRecorder implements Duty {
     private static final long SENDING_IDLE_NANOS = MILLISECONDS.toNanos(10);
 
     /** Far fewer than the submitters that numbering remembers of one node, which another node must not be able to push out. */
-    private static final int MAX_TAKEN_BACK = 1024;
+    public static final int MAX_TAKEN_BACK = 2048;
 
     /** The record of one action. */
     public record Note(byte[] message, CompletableFuture<Void> sequenced) {}
@@ -99,6 +99,13 @@ public final class ActionRecorder implements Duty {
     /** No two notes of one node have the same. */
     public static long requestedAt(byte[] message) {
         return decode(message).requestedAt();
+    }
+
+    /** Whether the same operator asked for the same thing. */
+    public static boolean haveTheSameWords(byte[] message, byte[] another) {
+        NodeActionDecoder one = decode(message);
+        NodeActionDecoder other = decode(another);
+        return one.requestedBy().equals(other.requestedBy()) && one.action().equals(other.action());
     }
 
     private static NodeActionDecoder decode(byte[] message) {
