@@ -122,6 +122,13 @@ class MaintenanceTest {
     }
 
     @Test
+    void removingANodeThatIsNoWitnessDoesNotSayThatItWasOne() {
+        assertThat(eventually("witness --remove snapshotter-1"))
+                .contains("snapshotter-1 was not a witness", "Witnesses: matching-1, matching-2, matching-3")
+                .doesNotContain("no longer");
+    }
+
+    @Test
     void aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither() throws IOException {
         Shell.succeed(fileThatMisses("matching-1"), "drain matching-1");
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.Guesses;
 import meridian.delivery.HomeAddresses;
@@ -127,9 +128,15 @@ final class Reception {
         }
         long spreadNanos = (long) (Double.parseDouble(parameters.getOrDefault("seconds", "1")) * SECONDS.toNanos(1));
         node.admin().event("drain", 0, "clients are being sent to other front ends");
-        CompletableFuture.allOf(
-                        desks.stream().map(desk -> desk.drain(spreadNanos)).toArray(CompletableFuture<?>[]::new))
-                .get(spreadNanos + DRAIN_GRACE_NANOS, NANOSECONDS);
+        try {
+            CompletableFuture.allOf(
+                            desks.stream().map(desk -> desk.drain(spreadNanos)).toArray(CompletableFuture<?>[]::new))
+                    .get(spreadNanos + DRAIN_GRACE_NANOS, NANOSECONDS);
+        } catch (TimeoutException unfinished) {
+            throw new TimeoutException(
+                    "the drain has not finished: a client has not gone, or what clients sent is not yet sequenced,"
+                            + " which needs a quorum. This front end is still draining unless that is undone");
+        }
         return Map.of("draining", true, "sessions", 0);
     }
 }

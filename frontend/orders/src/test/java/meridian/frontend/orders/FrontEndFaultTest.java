@@ -552,6 +552,33 @@ class FrontEndFaultTest {
         assertThat(crowd).allMatch(client -> client.outcomes().size() == 120 && client.longestWaitMillis < 100);
     }
 
+    /** It waits the drain's 20 s by the machine's clock. */
+    @Test
+    void aDrainThatCannotFinishSaysWhyAndThatItGoesOn() throws Exception {
+        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+        SteppedFrontEnd leaving = venue.frontEnd(1);
+        Admin.Action drain = leaving.admin().actionAt("/admin/drain");
+        venue.quorum = false;
+        alice.orders(1, 1);
+        venue.runMillis(10);
+        FutureTask<Object> first = new FutureTask<>(() -> drain.perform(Map.of("seconds", "0")));
+        Thread operator = new Thread(first);
+        operator.start();
+        while (operator.getState() != Thread.State.TIMED_WAITING && !first.isDone()) {
+            Thread.onSpinWait();
+        }
+        venue.runMillis(2_000);
+
+        assertThatThrownBy(first::get).cause().hasMessageContainingAll("still draining", "quorum");
+        assertThat(alice.closed).isTrue();
+        assertThat(leaving.admin().reasonsNotReady()).anyMatch(reason -> reason.contains("draining"));
+
+        venue.quorum = true;
+        venue.runMillis(2_000);
+        drain.perform(Map.of("seconds", "0"));
+        assertThat(venue.count(RecordKind.REQUEST, ALICE)).isOne();
+    }
+
     @Test
     void aDrainThatIsCalledOffLeavesNobodyUnread() throws Exception {
         LibraryClient alice = new LibraryClient(venue, ALICE);

@@ -100,8 +100,10 @@ public final class WitnessCommand extends OperatorCommand {
             throw new OperatorException("only " + working + " of the " + after.size() + " witnesses would be ready"
                     + NodeStatus.troubles(matching));
         }
+        // A repeat of a removal must succeed, but a mistaken name must not pass for one.
+        String removal = before.contains(id) ? " is no longer a witness" : " was not a witness";
         request(
-                change.node().name() + (change.witness() ? " is a witness" : " is no longer a witness"),
+                change.node().name() + (change.witness() ? " is a witness" : removal),
                 operator -> operator.setWitness(id, change.witness(), before.size()),
                 Map.of(
                         RejectReason.InvalidField,
