@@ -15,8 +15,13 @@ We infer that the wall clock then stepped, so that the load, which started later
 
 ## Fix
 
-`meridian bench` sets its clock again as a run begins. No test steps the wall clock, so none fails without this.
+`meridian bench` sets its clock again as a run begins.
+
+## Test
+
+`RunClockTest.aStepOfTheWallClockBeforeARunDoesNotMatter` fails without this. A test may not set the machine's clock, so it puts its own `RunClock` an hour back, which is what a step forward does to a running process.
+It then compares that clock with a new process's.
 
 ## Still open
 
-A step of the wall clock while a benchmark is starting its processes can still make it report a late load. No test shows it.
+A step of the wall clock while a benchmark is starting its processes can still make it report a late load (`RunClockTest.norDoesOneWhileItStartsItsProcesses`).

@@ -1,0 +1,75 @@
+package meridian.harness.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.List;
+import meridian.operator.Main;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A benchmark and the processes that it starts must agree about the time, or the load looks late (L18). */
+class RunClockTest {
+    private static final long STEP_NANOS = SECONDS.toNanos(3_600);
+    private static final long SLACK_NANOS = SECONDS.toNanos(1);
+
+    @AfterEach
+    void setTheClockRight() {
+        RunClock.setByWallClock();
+    }
+
+    @Test
+    void aStepOfTheWallClockBeforeARunDoesNotMatter(@TempDir Path directory) throws Exception {
+        stepTheWallClockForward();
+
+        beginARun(directory);
+
+        expectANewProcessToAgree();
+    }
+
+    @Test
+    @ExpectedToFail(value = "L18: each process goes by the wall clock", withExceptions = AssertionError.class)
+    void norDoesOneWhileItStartsItsProcesses(@TempDir Path directory) throws Exception {
+        beginARun(directory);
+
+        stepTheWallClockForward();
+
+        expectANewProcessToAgree();
+    }
+
+    /** It sets the clock and then finds no workload, so no cluster is started. */
+    private static void beginARun(Path directory) {
+        Main.commandLine().execute("bench", directory.resolve("absent.toml").toString());
+    }
+
+    /** A test may not set the machine's clock. To have read it before a step forward is to be that far behind it. */
+    private static void stepTheWallClockForward() throws ReflectiveOperationException {
+        Field offset = RunClock.class.getDeclaredField("offsetNanos");
+        offset.setAccessible(true);
+        offset.setLong(null, offset.getLong(null) - STEP_NANOS);
+    }
+
+    private static void expectANewProcessToAgree() throws IOException, InterruptedException {
+        long beforeNanos = RunClock.now();
+        Process other = Jvm.process(Distribution.current(), List.of(), TellsTheTime.class, List.of())
+                .start();
+        String told = new String(other.getInputStream().readAllBytes(), US_ASCII).strip();
+        other.waitFor();
+
+        assertThat(Long.parseLong(told)).isBetween(beforeNanos - SLACK_NANOS, RunClock.now() + SLACK_NANOS);
+    }
+
+    static final class TellsTheTime {
+        public static void main(String[] arguments) {
+            System.out.println(RunClock.now());
+        }
+    }
+}
