@@ -35,6 +35,11 @@ The same tester disabled two sound feeds because they had dropped one book, whic
 
 The last of two feeds is still believed after 3 s, since two [cannot protect the fund](K12-a-wild-price-was-believed.md) anyway. That count starts again if the sequence has stood still, or the feed has paused for longer than is its habit.
 
+A feed counts only once it has spoken. We tried to count the enabled sessions of the kind PriceFeed instead, and to let no feed be alone while there are three. That stops a wrong feed which is the first ever to speak.
+But a session does not say which books it serves. Three feeds that each have books of their own, or one with two spare sessions, were then never believed, and nothing was liquidated in a fall of 14%:
+`BrokenFeedTest.butThreeFeedsThatEachHaveBooksOfTheirOwnAreBelieved`. Until a second feed speaks, such a venue writes the same records as one with a wrong feed of three. The count also changed both recorded histories, so we did not keep it.
+A fix needs the operator to say how many feeds a book has, which is a new field and a new format.
+
 A price from the future discredits its own feed's last word, and ends the index only if no other feed has an opinion. If all clocks are ahead, as after an outage that the venue could not measure, the last of them still does.
 
 ## Test
@@ -63,5 +68,5 @@ so a short timeout can run out. An operator's price lasts only until two feeds h
 ## Still open
 
 When two price feeds of three have stopped, the index and liquidation stand still until one returns or an operator disables their sessions, and the whole move meanwhile counts as one, so the fund can lose.
-Until all three have spoken on some book, the venue does not know of them, and has only the protection of one or two (K12).
+Until all three have spoken on some book, the venue does not know of them, and has only the protection of one or two (K12): `BrokenFeedTest.norByBeingTheFirstEverToSpeak`.
 No rule can tell the first case from a wrong feed beside two that cannot be heard: `BrokenFeedTest.aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.

@@ -280,6 +280,35 @@ class BrokenFeedTest {
     }
 
     @Test
+    @ExpectedToFail(value = "M12: a feed counts only once it has spoken", withExceptions = AssertionError.class)
+    void norByBeingTheFirstEverToSpeak() {
+        price(BROKEN, 50);
+        price(BROKEN, 50);
+        risk.run(1_000);
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
+        expectNoLoss();
+    }
+
+    /** Until the others speak, these are the records of the case above. So a count of the open sessions cannot tell the two apart. */
+    @Test
+    void butThreeFeedsThatEachHaveBooksOfTheirOwnAreBelieved() {
+        fall(percent -> price(SOUND, percent));
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 86 / 100);
+        expectNoLoss();
+        for (int feed = ALSO_SOUND; feed <= BROKEN; feed++) {
+            int ownBook = feed;
+            send.listing(ownBook, InstrumentKind.Perpetual, 0, 100)
+                    .quantityDecimals((short) 6)
+                    .indexStepBps((short) 250);
+            send.request(Sender.OPERATOR);
+            send.index(feed, ownBook, 101, send.nowNanos());
+            assertThat(venue.core.markPrice(ownBook)).isEqualTo(101);
+        }
+    }
+
+    @Test
     void oneThatIsStuckDoesNotOpenTheBookAtTheOldPriceAfterAnOutage() {
         for (int feed = SOUND; feed <= BROKEN; feed++) {
             price(feed, 100);
