@@ -11,8 +11,23 @@ The relays of its machine had been ready for about as long, and its log says not
 
 ## Cause
 
-Not known.
+Since [R22](R22-an-old-disk-replaced-the-venues-state.md) a replica with files loads nothing until it has seen a relay of its machine add a block. After every node has been killed, no new block comes before there is a leader.
+In that run the election came 9 s after the replicas had started, and the late one followed 5 s after it. It then had the orders of the whole outage to work off as well as the replay, on full processors.
+
+The other replica did not wait. At that commit it was enough that a relay took from its neighbour what it had lost in being killed, which is the only source that there can have been so early.
+Since [R29](R29-a-witness-replayed-another-clusters-relay.md) that does not count, and in run 163 both risk replicas followed about 1.5 s after the election.
+The logs do not say when the first new block came in run 157, so we cannot tell how much of the last 5 s was that wait and how much was loading.
+
+## Fix
+
+None. The replay could go on during the election if files were judged without a new block. But a new block is what shows that a relay has the sequencers' history, and not one that an operator has since cut short.
+The relay would have to hold its last block against a majority, and tell replicas for how long that holds. A mistake there loads another history, which is worse than the wait.
+
+## Test
+
+`StartInAnOutageTest.aReplicaNeedNotWaitForTheElectionToJudgeItsFiles` is expected to fail. It shows the wait, and not the 33 s, for which the outsider's `everything-killed` is the scene.
 
 ## Still open
 
-Once, after every node had been killed, a risk replica took 33 s to be ready, where 30 are promised; nothing was lost. The cause is not known, so no test shows it yet (the outsider's `everything-killed` is the scene).
+After every node has been killed, replicas that have files begin to load only once the sequencers have elected a leader, so the two times add up. On full processors a risk replica once took 33 s to be ready, where 30 are promised; nothing was lost.
+`StartInAnOutageTest.aReplicaNeedNotWaitForTheElectionToJudgeItsFiles` shows the wait.

@@ -1,6 +1,6 @@
 # R29: A witness replayed the stream of another cluster's relay
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the tester who runs the outsider, with a whole machine on an earlier cluster's disks.
 
@@ -36,8 +36,10 @@ The same tester had `replay` print that relay's records as the venue's. The tool
 `RelayFaultTest.norDoesAReaderOfHistoryTakeItsRecords` failed before. If every relay has restarted and there is no quorum, they refuse, and point to `replay --files`, which is what the runbook for a lost quorum uses.
 `put-back` and the repair of a stream still read any keeper, since they check the digests.
 
-## Still open
+Such a relay still said that it was ready, although no replica would read it. It is now ready only once it is vouched for, and until then says where its stream ends and where the sequencers' does.
+A leader ticks ten times a second, so a sound relay waits no longer than that, even in an idle venue. The cost is that a relay which restarts while nobody leads is not ready until somebody does.
+`RelayFaultTest.norDoesItSayThatItIsReady` failed before, and `ForeignRelayTest.soundRelaysThatAllRestartInAnIdleVenueBecomeReady` guards the other side.
 
-A relay with another cluster's disk that has got further says that it is ready until the sequencers come as far as it has (`RelayFaultTest.norDoesItSayThatItIsReady`).
-A replica's `Detour` reads relays that are not vouched for: it takes only blocks that follow on from its own, but believes their head, so it can think itself behind.
-That was found by reading, and has no test yet.
+Two more were found by reading. A replica's `Detour` believed such a relay's head, and would take its records if it had no digest to hold them against. It now reads only relays that are vouched for.
+`DetourTest.theDetourDoesNotBelieveTheHeadOfAnotherClustersRelay` and `norDoesItTakeThatRelaysRecords` failed before.
+And the foreign relay reported every sound sequencer as dissenting, since it held their blocks against its own. It now does that only once it is vouched for. `ForeignRelayTest.itDoesNotAccuseTheSequencersOfDissent` failed before.

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
+import meridian.sequencer.peer.Peers;
 import meridian.stream.relay.Relay;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -176,6 +178,41 @@ class ForeignDiskTest {
                     assertThatThrownBy(() -> cluster.post(member, action, Map.of("reason", "status said so")))
                             .hasMessageContaining("some disk is another cluster's");
                 }
+            }
+        }
+    }
+
+    /** The emptied one greets at once, but reports nothing until its log is open. Here it never gets so far. */
+    @Test
+    void anOverrideDoesNotGoByWhatTheForeignOneSaidBeforeItWasEmptied() throws Exception {
+        Path backup = backUpAnEarlierCluster();
+        String empty = "sequencer-2";
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            cluster.awaitAllApplied();
+            List<String> members = cluster.names();
+            members.forEach(cluster::crash);
+            cluster.restoreDisk(RESTORED, backup);
+            cluster.wipe(empty);
+            for (String member : members) {
+                cluster.start(member);
+            }
+            cluster.await("the doubt", () -> cluster.whyNotReady(empty).contains("another cluster's"));
+            cluster.await("the foreign log to open", () -> cluster.gauge(RESTORED, "term") > 0);
+            Cluster.pause(ELECTION_MILLIS);
+            cluster.crash(RESTORED);
+            cluster.wipe(RESTORED);
+
+            try (LiveNode opening = LiveNode.embedded(cluster.file(), RESTORED);
+                    Network network = opening.newNetwork()) {
+                new Peers(opening, network);
+                cluster.await("the doubt to end", () -> {
+                    network.poll(0);
+                    return !cluster.whyNotReady(empty).contains("another cluster's");
+                });
+
+                assertThatThrownBy(() -> cluster.post(empty, "/admin/override", Map.of("reason", "two disks lost")))
+                        .hasMessageContaining("3] have not answered");
             }
         }
     }

@@ -36,7 +36,7 @@ final class Detour implements AutoCloseable {
     /** Does nothing if no other machine has a relay. */
     void open(long sequence) {
         if (feeder == null && !relays.isEmpty()) {
-            feeder = new Feeder(node.clock(), network, relays);
+            feeder = Feeder.ofVouchedRelays(node.clock(), network, relays);
             node.admin().event("stream_detour", sequence, "this machine's relays are far behind; reading another's");
         }
     }
@@ -64,7 +64,7 @@ final class Detour implements AutoCloseable {
         feeder.distrust(node.clock().nanoTime());
     }
 
-    /** The newest number that the other machines are known to have, or 0. */
+    /** The newest number that the other machines' vouched relays are known to have, or 0. */
     long head() {
         return feeder == null ? 0 : feeder.head(node.clock().nanoTime());
     }

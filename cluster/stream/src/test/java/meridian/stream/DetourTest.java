@@ -90,6 +90,33 @@ class DetourTest {
     }
 
     @Test
+    void theDetourDoesNotBelieveTheHeadOfAnotherClustersRelay() {
+        try (var cluster = clusterWithHistoryAt(200)) {
+            leaveOwnRelayBehind(cluster);
+            cluster.giveForeignDisk("relay-3", 2 * HISTORY, 2 * HISTORY + 1_000);
+
+            cluster.seek(SNAPSHOT + 1);
+            cluster.awaitReplica();
+            cluster.expectReplicaStaysAt(HISTORY);
+
+            assertThat(cluster.tail().head()).isEqualTo(HISTORY);
+        }
+    }
+
+    /** A reader that has only just been put at a number has no digest to hold the first block against. */
+    @Test
+    void norDoesItTakeThatRelaysRecords() {
+        try (var cluster = clusterWithHistoryAt(200)) {
+            leaveOwnRelayBehind(cluster);
+            cluster.giveForeignDisk("relay-3", 2 * HISTORY, 2 * HISTORY + 1_000);
+
+            cluster.seek(2 * HISTORY + 1);
+
+            cluster.expectReplicaStaysAt(2 * HISTORY);
+        }
+    }
+
+    @Test
     void aReplicaThatIsLevelWithItsRelayWaitsForIt() {
         try (var cluster = clusterWithHistoryAt(200)) {
             cluster.commit(1_000);

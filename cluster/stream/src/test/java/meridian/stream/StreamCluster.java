@@ -20,6 +20,7 @@ import meridian.stream.log.StreamLog;
 import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
 import meridian.stream.relay.Relay;
+import org.agrona.IoUtil;
 
 /** Real relays and stream servers on loopback, and one replica. The test plays Raft; sequencer-1 leads. */
 public final class StreamCluster implements AutoCloseable {
@@ -108,6 +109,21 @@ public final class StreamCluster implements AutoCloseable {
             logs.remove(name);
             nodes.remove(name).close();
         }
+    }
+
+    /** Restarts a relay with a disk that holds these numbers of another history. */
+    public void giveForeignDisk(String relay, long afterSequence, long lastSequence) {
+        stop(relay);
+        IoUtil.delete(config(relay).directory().toFile(), false);
+        try (var node = LiveNode.embedded(config, relay);
+                StreamLog foreign = StreamLog.open(node)) {
+            if (afterSequence > 0) {
+                foreign.restartAfter(afterSequence, 7);
+            }
+            foreign.append(History.block(afterSequence + 1, foreign.lastDigest(), 0, 1));
+            History.extend(foreign, lastSequence, 0);
+        }
+        start(relay);
     }
 
     /** Every running sequencer applies this many more records. */

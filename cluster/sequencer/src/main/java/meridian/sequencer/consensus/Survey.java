@@ -24,8 +24,11 @@ final class Survey {
 
     private final IntHashSet awaited = new IntHashSet();
 
-    /** @param index the one whose fingerprint was asked for */
-    record Heard(Report report, long index, long askedNanos, long answeredNanos) {}
+    /**
+     * @param origin that of the peer's disk at the time
+     * @param index the one whose fingerprint was asked for
+     */
+    record Heard(Report report, long origin, long index, long askedNanos, long answeredNanos) {}
 
     Survey(Peers peers, Clock clock) {
         this.peers = peers;
@@ -41,7 +44,7 @@ final class Survey {
                     Report report = failure == null && answer.body().length > 0 ? Report.decode(answer.body()) : null;
                     if (report != null && report.id() == peer.id()) {
                         peers.roll().learn(report.lives());
-                        newest.put(peer.id(), new Heard(report, index, nowNanos, clock.nanoTime()));
+                        newest.put(peer.id(), new Heard(report, peer.origin(), index, nowNanos, clock.nanoTime()));
                         inTouchNanos.put(peer.id(), clock.nanoTime());
                     } else {
                         inTouchNanos.remove(peer.id());
@@ -54,8 +57,13 @@ final class Survey {
     /** Each peer's newest answer, if the question was put at or after the given time. */
     List<Heard> since(long askedNanos) {
         return newest.values().stream()
-                .filter(heard -> heard.askedNanos() - askedNanos >= 0)
+                .filter(heard -> heard.askedNanos() - askedNanos >= 0 && isOfPresentDisk(heard))
                 .toList();
+    }
+
+    /** Doubt about a foreign disk ends with the first greeting after it has been emptied, and so must all that it has said. */
+    private boolean isOfPresentDisk(Heard heard) {
+        return peers.find(heard.report().id()).orElseThrow().origin() == heard.origin();
     }
 
     List<Report> reportsSince(long askedNanos) {

@@ -70,7 +70,8 @@ public final class Peer implements LinkHandler {
         return !greeted || hasAnotherHistory();
     }
 
-    long origin() {
+    /** As of its last greeting. For any thread. */
+    public long origin() {
         return origin;
     }
 

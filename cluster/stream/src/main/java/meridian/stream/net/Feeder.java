@@ -30,8 +30,12 @@ public final class Feeder implements AutoCloseable {
         this(clock, network, addresses, false);
     }
 
-    /** With {@code vouchedOnly}, a server counts only while it is a relay that is {@linkplain Standing#isVouchedFor vouched for}. */
-    Feeder(Clock clock, Network network, List<InetSocketAddress> addresses, boolean vouchedOnly) {
+    /** A relay counts only while it is {@linkplain Standing#isVouchedFor vouched for}. */
+    public static Feeder ofVouchedRelays(Clock clock, Network network, List<InetSocketAddress> relays) {
+        return new Feeder(clock, network, relays, true);
+    }
+
+    private Feeder(Clock clock, Network network, List<InetSocketAddress> addresses, boolean vouchedOnly) {
         this.vouchedOnly = vouchedOnly;
         sources = addresses.stream().map(at -> new Source(clock, network, at)).toArray(Source[]::new);
         inUse = sources.length;

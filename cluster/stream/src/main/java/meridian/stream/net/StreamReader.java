@@ -36,7 +36,7 @@ public final class StreamReader implements Duty {
     /** The first block is the one that holds {@code fromSequence}. Each is valid only during the call. */
     public StreamReader(
             Clock clock, Network network, List<InetSocketAddress> relays, long fromSequence, Consumer<Block> handler) {
-        this(clock, new Feeder(clock, network, relays, true), fromSequence, handler);
+        this(clock, Feeder.ofVouchedRelays(clock, network, relays), fromSequence, handler);
     }
 
     private StreamReader(Clock clock, Feeder feeder, long fromSequence, Consumer<Block> handler) {

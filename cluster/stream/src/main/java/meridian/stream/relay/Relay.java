@@ -81,9 +81,14 @@ public final class Relay implements Duty {
         if (upstreamHead == 0) {
             return Optional.of("hears neither a majority of sequencers nor another relay");
         }
-        return behind > Source.FAR_BEHIND || log.lastSequence() == 0
-                ? Optional.of("catching up: " + behind + " messages behind")
-                : Optional.empty();
+        if (behind > Source.FAR_BEHIND || log.lastSequence() == 0) {
+            return Optional.of("catching up: " + behind + " messages behind");
+        }
+        // No replica reads it until then. A leader ticks, so a sound relay does not wait long even in an idle venue.
+        return upstream.isVouchedFor()
+                ? Optional.empty()
+                : Optional.of("waiting for the sequencers to vouch for its stream, which ends at " + log.lastSequence()
+                        + "; theirs ends at " + upstreamHead);
     }
 
     @Override

@@ -49,7 +49,7 @@ final class Upstream implements Standing, AutoCloseable {
     /** When there was last a reason for having no new block, other than a missing majority. */
     private long excusedNanos;
 
-    private boolean vouchedFor;
+    private volatile boolean vouchedFor;
     private volatile long head;
     private volatile String noMajority;
 
@@ -79,7 +79,7 @@ final class Upstream implements Standing, AutoCloseable {
     /** Appends what has been vouched for, and returns the number of blocks. */
     int pull(long nowNanos) {
         int blocks = 0;
-        sequencers.audit(log.lastSequence(), log.lastDigest());
+        auditSequencers();
         for (int bytes = 0; bytes < BYTES_PER_CYCLE && log.hasRoom(); blocks++) {
             Block block = nextBlock(nowNanos);
             if (block == null) {
@@ -93,9 +93,16 @@ final class Upstream implements Standing, AutoCloseable {
             bytes += block.length();
             nextSequence = log.lastSequence() + 1;
             progressNanos = nowNanos;
-            sequencers.audit(log.lastSequence(), log.lastDigest());
+            auditSequencers();
         }
         return blocks;
+    }
+
+    /** Until this relay is vouched for, a difference may be its own disk's. */
+    private void auditSequencers() {
+        if (vouchedFor) {
+            sequencers.audit(log.lastSequence(), log.lastDigest());
+        }
     }
 
     private Block nextBlock(long nowNanos) {

@@ -24,7 +24,6 @@ import meridian.stream.net.StreamReader;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever happens to relays and their disks, a replica reads the true sequence, each record once. */
 class RelayFaultTest {
@@ -323,7 +322,6 @@ class RelayFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "R29: a relay is ready before it is vouched for", withExceptions = AssertionError.class)
     void norDoesItSayThatItIsReady() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
             putAForeignRelayAhead(cluster);
