@@ -14,8 +14,8 @@ The relays of its machine had been ready for about as long, and its log says not
 Since [R22](R22-an-old-disk-replaced-the-venues-state.md) a replica with files loads nothing until it has seen a relay of its machine add a block. After every node has been killed, no new block comes before there is a leader.
 In that run the election came 9 s after the replicas had started, and the late one followed 5 s after it. It then had the orders of the whole outage to work off as well as the replay, on full processors.
 
-The other replica did not wait. At that commit it was enough that a relay took from its neighbour what it had lost in being killed, which is the only source that there can have been so early.
-Since [R29](R29-a-witness-replayed-another-clusters-relay.md) that does not count, and in run 163 both risk replicas followed about 1.5 s after the election.
+The other replica did not wait. A relay that lost its last blocks in being killed adds them again without a leader, and one that is level adds nothing, so which machine waits is chance.
+In run 163 both risk replicas followed about 1.5 s after the election.
 The logs do not say when the first new block came in run 157, so we cannot tell how much of the last 5 s was that wait and how much was loading.
 
 ## Fix
@@ -29,5 +29,5 @@ The relay would have to hold its last block against a majority, and tell replica
 
 ## Still open
 
-After every node has been killed, replicas that have files begin to load only once the sequencers have elected a leader, so the two times add up. On full processors a risk replica once took 33 s to be ready, where 30 are promised; nothing was lost.
+After every node has been killed, a replica that has files may begin to load only once the sequencers have elected a leader, so the two times add up. On full processors a risk replica once took 33 s to be ready, where 30 are promised; nothing was lost.
 `StartInAnOutageTest.aReplicaNeedNotWaitForTheElectionToJudgeItsFiles` shows the wait.
