@@ -19,6 +19,9 @@ it takes to leave them half the timeout after its end. A long one still begins t
 
 A tester of that fix found that a stream which reached the replicas late passed for an outage too, since the gap was measured between two looks at the core. The core now notes the gaps between its records, outside its state (`RecentStarts`).
 
+A review found that a stream which was late until an outage was over still began the count afresh, since who was silent before the outage was judged by the last look. The core now notes that with each gap
+(`FrontEndFaultTest.norOneThatIsLateUntilAnOutageIsOver`, which failed before).
+
 So the 3 s are exceeded only for a front end that cannot be told from a live one: by up to 1.5 s after a short outage, and 3 s after a long one.
 
 ## Test

@@ -27,8 +27,11 @@ public final class RecentStarts {
 
     private static final int OUTAGES_KEPT = 16;
 
-    /** Its length is {@code Long.MAX_VALUE} for the time before this copy was loaded. */
-    public record Outage(long lengthNanos, long endNanos) {}
+    /**
+     * @param lengthNanos {@code Long.MAX_VALUE} for the time before this copy was loaded
+     * @param heardBefore as things stood when it began
+     */
+    public record Outage(long lengthNanos, long endNanos, List<Heard> heardBefore) {}
 
     private static final class Start {
         long key;
@@ -51,7 +54,7 @@ public final class RecentStarts {
         if (gapNanos > OUTAGE_NANOS) {
             List<Outage> kept =
                     new ArrayList<>(outages.subList(outages.size() == OUTAGES_KEPT ? 1 : 0, outages.size()));
-            kept.add(new Outage(gapNanos, nowNanos));
+            kept.add(new Outage(gapNanos, nowNanos, all()));
             outages = List.copyOf(kept);
         }
     }

@@ -159,7 +159,7 @@ final class AbandonedSessions {
 
     /** A machine that dies may have had the leader too. An election still leaves the living half the timeout to be heard in. */
     private void onOutage(Outage outage) {
-        doubtThoseAlreadySilent();
+        doubtThoseAlreadySilent(outage);
         steadySinceVenueNanos = outage.endNanos();
         long countedNanos = outage.lengthNanos() > timeoutNanos / 2 ? 0 : timeoutNanos / 2;
         excusedUntilVenueNanos = Math.max(excusedUntilVenueNanos, outage.endNanos() - countedNanos);
@@ -167,13 +167,16 @@ final class AbandonedSessions {
 
     /**
      * A start announces itself at least every 3/16 of the timeout. If none has lately, the outage may have begun before venue time
-     * showed it.
+     * showed it. The last look can be far older than the outage, if the stream was late.
      */
-    private void doubtThoseAlreadySilent() {
-        long latelyNanos = venueNanos - timeoutNanos / 4;
+    private void doubtThoseAlreadySilent(Outage outage) {
+        long latelyNanos = Math.max(venueNanos, outage.endNanos() - outage.lengthNanos()) - timeoutNanos / 4;
+        Map<Start, Long> heard = new HashMap<>(present);
+        outage.heardBefore()
+                .forEach(each -> heard.merge(new Start(each.nodeId(), each.incarnation()), each.nanos(), Math::max));
         if (steadySinceVenueNanos < latelyNanos
-                && present.values().stream().anyMatch(aliveNanos -> aliveNanos >= latelyNanos)) {
-            present.forEach((start, aliveNanos) -> {
+                && heard.values().stream().anyMatch(aliveNanos -> aliveNanos >= latelyNanos)) {
+            heard.forEach((start, aliveNanos) -> {
                 if (aliveNanos < latelyNanos) {
                     doubts.put(start, new Doubt(aliveNanos, countedFromNanos(start, aliveNanos)));
                 }

@@ -327,6 +327,22 @@ class FrontEndFaultTest {
     }
 
     @Test
+    void norOneThatIsLateUntilAnOutageIsOver() {
+        withARestingOrder();
+        BareClient bob = loggedIn(venue, 2, BOB, 0);
+        venue.runMillis(4_000);
+        venue.frontEnd(1).kill();
+        venue.replicas().forEach(replica -> replica.cutFromStream = true);
+        venue.runMillis(2_100);
+        loseQuorumFor(2_000);
+        venue.replicas().forEach(replica -> replica.cutFromStream = false);
+        venue.runMillis(200);
+
+        assertThat(openOrders()).isZero();
+        assertThat(bob.codes()).doesNotContain(Code.LOGGED_OUT);
+    }
+
+    @Test
     void norDoesOneStallAfterAnotherPutThatOff() {
         withARestingOrder();
         venue.runMillis(4_000);
