@@ -6,6 +6,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A question for up to {@code limit} consecutive messages of one stream. Fewer may come than exist. */
 public record Replay(int key, long from, int limit) {
+    /** A limit that asks only whether the first message can be had. Whoever may not read the stream can tell that by nothing else. */
+    public static final int PROBE = 0;
+
+    /** The length of the answer to a probe for a message that is out of reach, which no answer with messages can have. */
+    private static final int OUT_OF_REACH_BYTES = Long.BYTES + 1;
+
     private static final int LIMIT = 4;
     private static final int FROM = 8;
     private static final int BYTES = 16;
@@ -14,6 +20,11 @@ public record Replay(int key, long from, int limit) {
     public interface Reader extends MessageHandler {
         /** If no message came, they cannot be had just now; ask again shortly. */
         void onEnd();
+
+        /** The first message is known not to be had just now. */
+        default void onOutOfReach() {
+            onEnd();
+        }
 
         /** The first message asked for is no longer retained anywhere. */
         void onGone(long oldestRetained);
@@ -46,6 +57,10 @@ public record Replay(int key, long from, int limit) {
         }
     }
 
+    public static void answerOutOfReach(Question probe) {
+        probe.answer(new UnsafeBuffer(new byte[OUT_OF_REACH_BYTES]), 0, OUT_OF_REACH_BYTES);
+    }
+
     public static Replay decode(DirectBuffer body) {
         return new Replay(body.getInt(0), body.getLong(FROM), body.getInt(LIMIT));
     }
@@ -62,6 +77,10 @@ public record Replay(int key, long from, int limit) {
         return new Asker() {
             @Override
             public void onAnswer(DirectBuffer answer, int offset, int length) {
+                if (length == OUT_OF_REACH_BYTES) {
+                    reader.onOutOfReach();
+                    return;
+                }
                 for (int at = offset + Long.BYTES; at < offset + length; at = Messages.next(answer, at)) {
                     Messages.deliver(answer, at, reader);
                 }
@@ -77,7 +96,7 @@ public record Replay(int key, long from, int limit) {
             @Override
             public void onRefused(long oldestKept) {
                 if (oldestKept == 0) {
-                    reader.onEnd();
+                    reader.onOutOfReach();
                 } else {
                     reader.onGone(oldestKept);
                 }

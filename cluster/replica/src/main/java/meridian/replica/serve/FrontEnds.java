@@ -189,36 +189,46 @@ public final class FrontEnds {
                 || wanted.key() < 0
                 || wanted.key() > HIGHEST_KEY
                 || wanted.from() < 0
-                || wanted.limit() < 1) {
+                || wanted.limit() < Replay.PROBE) {
             new Replay.Result().answer(question, 0);
             return;
         }
         Replay.Result result = spareResult == null ? new Replay.Result() : spareResult;
         spareResult = null;
-        boolean shown = mayRead.test(question, wanted.key());
-        replica.history().read(channel, wanted.key(), wanted.from(), wanted.limit(), new History.Reader() {
-            @Override
-            public void onOutput(Channel of, int key, long number, DirectBuffer message, int offset, int length) {
-                if (shown) {
-                    result.onMessage(key, number, message, offset, length);
-                }
-            }
+        boolean isProbe = wanted.limit() == Replay.PROBE;
+        boolean shown = !isProbe && mayRead.test(question, wanted.key());
+        replica.history()
+                .read(channel, wanted.key(), wanted.from(), isProbe ? 1 : wanted.limit(), new History.Reader() {
+                    private boolean found;
 
-            @Override
-            public boolean isWanted() {
-                return question.isWanted();
-            }
+                    @Override
+                    public void onOutput(
+                            Channel of, int key, long number, DirectBuffer message, int offset, int length) {
+                        found = true;
+                        if (shown) {
+                            result.onMessage(key, number, message, offset, length);
+                        }
+                    }
 
-            @Override
-            public void onEnd() {
-                result.answer(question, 0);
-                spareResult = result;
-            }
+                    @Override
+                    public boolean isWanted() {
+                        return question.isWanted();
+                    }
 
-            @Override
-            public void onGone(long oldestRetained) {
-                result.answer(question, oldestRetained);
-            }
-        });
+                    @Override
+                    public void onEnd() {
+                        if (isProbe && !found) {
+                            Replay.answerOutOfReach(question);
+                        } else {
+                            result.answer(question, 0);
+                        }
+                        spareResult = result;
+                    }
+
+                    @Override
+                    public void onGone(long oldestRetained) {
+                        result.answer(question, oldestRetained);
+                    }
+                });
     }
 }

@@ -218,7 +218,7 @@ final class Logins {
         } else {
             Search search = new Search(attempt, verdict);
             searches.add(search);
-            replicas.replay(new Replay(attempt.sessionId(), first, 1), search);
+            replicas.replay(new Replay(attempt.sessionId(), first, Replay.PROBE), search);
         }
     }
 
@@ -237,7 +237,7 @@ final class Logins {
         }
     }
 
-    /** Finds out whether a response is gone. Unless history says so soon, the login goes ahead. */
+    /** Finds out whether a response is gone or out of reach. Unless history says so soon, the login goes ahead. */
     private final class Search implements Replay.Reader {
         private final long startNanos = clock.nanoTime();
         private final LoginAttempt attempt;
@@ -263,6 +263,14 @@ final class Logins {
             if (!over) {
                 over = true;
                 offer(attempt, verdict);
+            }
+        }
+
+        @Override
+        public void onOutOfReach() {
+            if (!over) {
+                over = true;
+                retry(attempt, "response " + attempt.firstResponse() + " cannot be had here just now");
             }
         }
 

@@ -80,6 +80,56 @@ class LoginTest {
     }
 
     @Test
+    void soDoesOneWhoseResponseIsOutOfReach() {
+        BareClient working = withResponsesThatOnlyTheArchivesHave();
+        venue.replicas().forEach(replica -> replica.archivesAreAway = true);
+
+        BareClient late = loggedIn(venue, 2, ALICE, 4);
+        venue.runMillis(1_500);
+
+        assertThat(late.codes()).containsExactly(Code.TRY_AGAIN);
+        assertThat(working.closed).isFalse();
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isOne();
+    }
+
+    @Test
+    void orWasRefusedByEachReplicaThatCanBeAsked() {
+        BareClient working = withResponsesThatOnlyTheArchivesHave();
+        venue.replicas().forEach(replica -> replica.archivesAreAway = true);
+        venue.frontEnd(2).replicas().get(0).archivesAreAway = false;
+
+        BareClient late = loggedIn(venue, 2, ALICE, 4);
+        venue.runMillis(1_500);
+
+        assertThat(late.codes()).containsExactly(Code.TRY_AGAIN);
+        assertThat(working.closed).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "O25: a login goes ahead after 100 ms without a word",
+            withExceptions = AssertionError.class)
+    void orIsSlowToBeFoundOutOfReach() {
+        BareClient working = withResponsesThatOnlyTheArchivesHave();
+        venue.replicas().forEach(replica -> replica.replaysWait = replica.archivesAreAway = true);
+        BareClient late = loggedIn(venue, 2, ALICE, 4);
+        venue.runMillis(500);
+        venue.replicas().forEach(replica -> replica.replaysWait = false);
+        venue.runMillis(1_500);
+
+        assertThat(late.codes()).containsExactly(Code.TRY_AGAIN);
+        assertThat(working.closed).isFalse();
+    }
+
+    private BareClient withResponsesThatOnlyTheArchivesHave() {
+        BareClient working = loggedIn(venue, 1, ALICE, 0);
+        working.orders(1, 10);
+        venue.runMillis(10);
+        venue.replicas().forEach(replica -> replica.oldestRetained = 5);
+        return working;
+    }
+
+    @Test
     void aFrontEndThatIsBehindItsClientLetsItInOnceItHasCaughtUp() {
         BareClient first = loggedIn(venue, 1, ALICE, 0);
         venue.holdBackReplicasOf(2);

@@ -53,6 +53,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
 
     boolean rejectionsAreCheap = true;
     boolean replaysWait;
+    boolean archivesAreAway;
     long oldestRetained = 1;
     /** Those in which it applied all that it could. */
     long busyCycles;
@@ -159,6 +160,10 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     public void read(Channel channel, int key, long from, int limit, Reader reader) {
         if (replaysWait) {
             waitingReplays.add(() -> read(channel, key, from, limit, reader));
+            return;
+        }
+        if (from < oldestRetained && archivesAreAway) {
+            reader.onEnd();
             return;
         }
         if (from < oldestRetained) {

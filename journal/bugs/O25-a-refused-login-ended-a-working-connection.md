@@ -1,0 +1,30 @@
+# O25: A login whose responses were out of reach ended a working connection
+
+Status: partly fixed.
+
+Found by: a tester of the clients, by reading.
+
+## How it showed
+
+A second program logged in to a session and asked for old responses, while the archives were out of reach. It got `try_again`, but the session's working connection had been ended first, with its orders if it had cancel-on-disconnect.
+
+## Cause
+
+Before such a login is sequenced, a front end looks for its first response. It may not yet read the session's stream, so an answer without messages meant both "found" and "not just now", and the login went ahead.
+
+## Fix
+
+The question is now a probe, whose answer tells the two apart (`Replay.PROBE`). A login whose first response is out of reach is checked again for 350 ms, and then gets `try_again` without having been sequenced.
+
+## Test
+
+`LoginTest.soDoesOneWhoseResponseIsOutOfReach` and the case after it, which failed before.
+
+## Cost
+
+A new form of an internal question and its answer. An older replica answers every probe as found. A login that waits for an archive no longer ends the connection that its client has left at a frozen front end, so that waits for the 3 s.
+
+## Still open
+
+A login still goes ahead if no answer has come in 100 ms, as when a snapshotter has just frozen, and may then be refused after it has ended the working connection. Waiting longer would hold up every failover in which the archives are busy
+(`LoginTest.orIsSlowToBeFoundOutOfReach`).
