@@ -59,6 +59,19 @@ public final class DeliveryReport {
         }
     }
 
+    /**
+     * Says that a connection of this engine logged on at one number of its stream, and was last heard once the stream had reached
+     * another. Two such spans that overlap show two engines under one name. Both numbers are negated, which makes the run an empty one.
+     */
+    public void addVisit(int key, int engine, long logon, long heardAfter) {
+        add(key, engine, -logon, -heardAfter);
+    }
+
+    /** Says that this engine lacked this number when it logged on. If its name has given a receipt for that, there are two. */
+    public void addLack(int key, int engine, long first) {
+        add(key, engine, 0, -first);
+    }
+
     /** Even an empty run says that there is such an engine. */
     public void add(int key, int engine, long from, long through) {
         entries.putInt(length, key);

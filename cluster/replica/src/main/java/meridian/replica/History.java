@@ -14,7 +14,7 @@ public interface History {
 
     /**
      * These messages have reached their owner, so the archive may drop them before others. Reports must have reached each of the firm's
-     * engines, and a run that is empty only says that there is this one.
+     * engines, and a run that is empty says that there is this one. Its negative numbers are explained in {@code DeliveryReport}.
      */
     default void onDelivered(Channel channel, int key, int engine, long from, long through) {}
 

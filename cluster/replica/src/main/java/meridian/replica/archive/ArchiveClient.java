@@ -3,6 +3,7 @@ package meridian.replica.archive;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -28,11 +29,14 @@ public final class ArchiveClient implements AutoCloseable {
     private final Queue<Read> waiting = new ArrayDeque<>();
 
     private final DeliveryNotes notes = new DeliveryNotes();
+    private final RecentVisits visits = new RecentVisits();
+    private final Clock clock;
 
     private int preferred;
     private boolean closed;
 
     public ArchiveClient(Node node, Network network) {
+        clock = node.clock();
         snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .map(config -> new Snapshotter(node, network, config))
                 .toArray(Snapshotter[]::new);
@@ -63,10 +67,22 @@ public final class ArchiveClient implements AutoCloseable {
 
     /** As {@link History#onDelivered}. */
     public void onDelivered(Channel channel, int key, int engine, long from, long through) {
-        notes.add(StreamId.of(channel, key), engine, from, through);
+        long stream = StreamId.of(channel, key);
+        if (channel == Channel.CLEARING && (from < 0 || through == 0)) {
+            visits.add(stream, engine, from, through, clock.nanoTime(), allAnsweredNanos());
+        }
+        notes.add(stream, engine, from, through);
         if (notes.isFull()) {
             sendNotes();
         }
+    }
+
+    private long allAnsweredNanos() {
+        long earliestNanos = clock.nanoTime();
+        for (Snapshotter snapshotter : snapshotters) {
+            earliestNanos = snapshotter.answeredNanos - earliestNanos < 0 ? snapshotter.answeredNanos : earliestNanos;
+        }
+        return earliestNanos;
     }
 
     private void sendNotes() {
@@ -155,11 +171,13 @@ public final class ArchiveClient implements AutoCloseable {
         /** A frozen process still accepts connections, so only a frame shows that it is there. */
         private boolean answering;
 
+        private long answeredNanos;
         private long chunksOpened;
         private long owingSinceNanos;
 
         Snapshotter(Node node, Network network, NodeConfig config) {
             super(node.clock(), network, config.extraAddress());
+            answeredNanos = node.clock().nanoTime();
         }
 
         void upkeep(long nowNanos) {
@@ -184,6 +202,20 @@ public final class ArchiveClient implements AutoCloseable {
             }
         }
 
+        private void tellOfVisitsMeanwhile() {
+            DeliveryNotes missed = new DeliveryNotes();
+            visits.repeatSince(answeredNanos, (stream, engine, from, through) -> {
+                missed.add(stream, engine, from, through);
+                if (missed.isFull()) {
+                    tell(missed);
+                    missed.clear();
+                }
+            });
+            if (!missed.isEmpty()) {
+                tell(missed);
+            }
+        }
+
         @Override
         protected void opened(long nowNanos) {}
 
@@ -193,7 +225,11 @@ public final class ArchiveClient implements AutoCloseable {
                 close();
                 return;
             }
-            answering = true;
+            if (!answering) {
+                answering = true;
+                tellOfVisitsMeanwhile();
+            }
+            answeredNanos = nowNanos;
             byte kind = frame.getByte(offset);
             long number = frame.getLong(offset + ArchiveAnswer.NUMBER, ArchiveAnswer.ORDER);
             if (kind == ArchiveAnswer.HEARTBEAT) {

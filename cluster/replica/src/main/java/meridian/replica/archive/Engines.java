@@ -23,7 +23,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class Engines {
     private static final int MOST_OF_A_FIRM = 16;
-    /** Stands for all beyond those, and never has anything. */
+    /** Stands for all beyond those, and for any that goes by another's name. It never has anything. */
     private static final int THE_REST = 0;
 
     private static final int MOST_FIRMS = 1 << 16;
@@ -35,6 +35,9 @@ final class Engines {
         final int id;
         long from;
         long through;
+        // Of its connection that was heard last: the number of its Logon, and how far the stream had then come.
+        long logon;
+        long heardAfter;
         boolean heardLately;
         /** The venue time from which it may have been silent. */
         long heardSecond;
@@ -44,6 +47,16 @@ final class Engines {
         Engine(long stream, int id) {
             this.stream = stream;
             this.id = id;
+        }
+
+        /** Returns whether another connection under this name was alive at the same time. */
+        boolean onVisit(long visitsLogon, long visitHeardAfter) {
+            boolean overlaps = visitsLogon != logon && visitsLogon <= heardAfter && visitHeardAfter >= logon;
+            if (visitHeardAfter >= heardAfter) {
+                logon = visitsLogon;
+                heardAfter = visitHeardAfter;
+            }
+            return overlaps;
         }
 
         String fileName() {
@@ -82,7 +95,13 @@ final class Engines {
         }
         Engine engine = engine(stream, id);
         engine.heardLately = true;
-        if (from >= 1 && through >= from && engine.id != THE_REST) {
+        if (through < 0) {
+            // A visit or a lack, as DeliveryReport writes them.
+            boolean hasNamesake = from < 0 ? engine.onVisit(-from, -through) : -through <= engine.through;
+            if (hasNamesake) {
+                engine(stream, THE_REST).heardLately = true;
+            }
+        } else if (from >= 1 && through >= from && engine.id != THE_REST) {
             boolean joinsUp = engine.from != 0 && from - 1 <= engine.through;
             engine.from = joinsUp ? Math.min(from, engine.from) : from;
             engine.through = through;

@@ -24,6 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -142,6 +143,94 @@ class UndeliveredOutputTest {
         venue.expectMessages(CLEARING, FIRM, 5, 10);
     }
 
+    @Test
+    void orThatCameAndWentWhileBothSnapshottersWereAway() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.cut();
+        venue.kill(0);
+        venue.kill(1);
+        venue.runMillis(5_000);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 0, 0);
+        venue.runMillis(MINUTES.toMillis(5));
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 0, 0);
+        venue.start(0);
+        venue.start(1);
+        venue.runMillis(1_000);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 10);
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 1, 10);
+    }
+
+    /** Each connection logged on at one number, and was last heard when it had been sent another. */
+    @ParameterizedTest
+    @CsvSource({"1, 4, 2, 10", "2, 4, 1, 10", "3, 3, 1, 10"})
+    void orThatWasConnectedBesideItsPrimaryUnderOneName(long logon, long heard, long primarysLogon, long primaryHeard) {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.cut();
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -logon, -heard);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -primarysLogon, -primaryHeard);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 10);
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 5, 10);
+    }
+
+    @Test
+    void orWhoseNameHasAskedForWhatItHadGivenAReceiptFor() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 4);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 0, -4);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 4, 10);
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 5, 10);
+    }
+
+    @Test
+    void butOneEngineThatMovesIsNotTakenForTwo() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -1, -6);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 4);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -7, -7);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 0, -5);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -1, -6); // Its first front end has yet to see that it left.
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -7, -10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 5, 10);
+
+        overfill();
+
+        assertThat(venue.read(CLEARING, FIRM, 1, 1).oldestRetained).isEqualTo(11);
+    }
+
+    @Test
+    void norIsOneWhoseNamesakeHasStayedAwayForADay() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -2, -4);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -1, -9);
+        venue.runMillis(5_000);
+        overfill();
+        venue.venueAheadNanos = HOURS.toNanos(25);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -1, -10);
+        venue.runMillis(MINUTES.toMillis(61));
+
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, -1, -20);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 20);
+        overfill();
+
+        assertThat(venue.read(CLEARING, FIRM, 11, 1).oldestRetained).isEqualTo(21);
+    }
+
+    /** This is also all that one engine says as it reads on. */
     @Test
     @ExpectedToFail(
             value = "F21: engines with the same SenderCompID count as one",

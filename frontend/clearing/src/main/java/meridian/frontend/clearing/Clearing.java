@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import meridian.delivery.DeliveryReport;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.topics.Notations;
@@ -133,8 +134,8 @@ public final class Clearing extends FrontEnd {
     }
 
     /** The next round may never come, if this process dies. */
-    void reportEngine(Firm firm, int engine) {
-        delivered.add(firm.sessionId, engine, 0, 0);
+    void reportAtOnce(Consumer<DeliveryReport> news) {
+        news.accept(delivered);
         delivered.send();
     }
 

@@ -69,6 +69,14 @@ final class ReportStream {
     /** 0 until the first message has gone out. */
     private long highestSent;
 
+    /** The number that answered its Logon, or 0. */
+    private long logonNumber;
+
+    /** Where the stream was when this connection was last served. After a pause, what waits in the socket is older than what comes then. */
+    private long servedThrough;
+
+    private long heardAfter;
+
     /** The first number that the firm lacked when it logged on. */
     private long sentFrom;
 
@@ -153,6 +161,7 @@ final class ReportStream {
                 skippedFrom = from;
                 skippedThrough = sentFrom - 1;
                 sentFrom = from;
+                clearing.reportAtOnce(delivered -> delivered.addLack(firm.sessionId, logon.engine(), from));
             }
             skippedFrom = from <= skippedFrom ? Math.max(skippedFrom, end + 1) : skippedFrom;
             hasResent = true;
@@ -161,6 +170,10 @@ final class ReportStream {
             sendGapFillOutsideStream(firstMsgSeqNum, spare);
             reset = Reset.NOT_DUE;
         }
+    }
+
+    void onHeard() {
+        heardAfter = Math.max(heardAfter, Math.max(highestSent, servedThrough));
     }
 
     void onHeartbeat(String testRequestId) {
@@ -232,6 +245,7 @@ final class ReportStream {
         if (!session.isServed()) {
             return 0;
         }
+        servedThrough = firm.stream().lastNumber();
         if (token == NO_TOKEN && !waiting.isEmpty() && nowNanos - reservedAtNanos >= RESERVATION_SPACING_NANOS) {
             token = clearing.reserveNumber(firm, nowNanos);
             if (token != NO_TOKEN) {
@@ -257,12 +271,19 @@ final class ReportStream {
     /** Reports the last receipt, and asks for the next. */
     void report(DeliveryReport delivered) {
         firm.onEngineSeen(logon.engine());
+        reportVisit(delivered);
         if (resentRejects != null && resentRejects.isSearching()) {
             return; // The archive would drop what the search has yet to read.
         }
         receipts.report(delivered, firm.sessionId, logon.engine());
         if (receipts.isDue() && resendThrough == 0) {
             enqueue(SessionMessage.testRequest(receipts.ask(rejections.owesNothing())));
+        }
+    }
+
+    private void reportVisit(DeliveryReport delivered) {
+        if (logonNumber != 0) {
+            delivered.addVisit(firm.sessionId, logon.engine(), logonNumber, heardAfter);
         }
     }
 
@@ -279,6 +300,7 @@ final class ReportStream {
             resentRejects.close();
         }
         firm.connections.remove(this);
+        clearing.reportAtOnce(this::reportVisit);
     }
 
     private void answerLogon(long number) {
@@ -298,7 +320,8 @@ final class ReportStream {
         }
         sentFrom = loggedOnInEarlierEra ? highestSent + 1 : highestSent;
         receipts.onLogon(sentFrom, highestSent);
-        clearing.reportEngine(firm, logon.engine());
+        logonNumber = heardAfter = number;
+        clearing.reportAtOnce(this::reportVisit);
         cursor.seek(highestSent + 1);
         long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
         if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {

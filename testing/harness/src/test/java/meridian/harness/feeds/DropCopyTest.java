@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
@@ -169,6 +170,30 @@ class DropCopyTest extends DropCopyScene {
         venue.restartFrontEnds();
 
         assertThat(venue.deliveredToEngine).hasSize(1);
+    }
+
+    @Test
+    void theArchiveIsToldHowLongEachConnectionWasHeardAndWhatItLacked() {
+        Firm standby = new Firm(FIRM, PASSWORD, logon -> {});
+        standby.expect("3 A");
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2));
+        venue.run(100);
+        assertThat(venue.visits).isEqualTo(Map.of(3L, 3L, 4L, 4L));
+        assertThat(venue.lacked).containsExactly(2L);
+
+        standby.send(Fix.HEARTBEAT, body -> {});
+        venue.run(100);
+        standby.link.close();
+        venue.run(100);
+
+        assertThat(venue.visits).isEqualTo(Map.of(3L, 4L, 4L, 4L));
+    }
+
+    @Test
+    void andOfOneThatStaysInEachRound() {
+        new Firm(FIRM, PASSWORD, logon -> {}).stay(21, true);
+
+        assertThat(venue.visits.getOrDefault(3L, 0L)).isGreaterThan(10);
     }
 
     @Test

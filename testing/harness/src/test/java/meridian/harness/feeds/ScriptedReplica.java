@@ -190,7 +190,11 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public void onDelivered(Channel channel, int key, int engine, long from, long through) {
         venue.deliveredToEngine.putIfAbsent(engine, 0L);
-        if (through >= Math.max(1, from)) {
+        if (from < 0) {
+            venue.visits.put(-from, -through);
+        } else if (through < 0) {
+            venue.lacked.add(-through);
+        } else if (through >= Math.max(1, from)) {
             venue.delivered.put(key, List.of(from, through));
             venue.deliveredToEngine.put(engine, through);
         }

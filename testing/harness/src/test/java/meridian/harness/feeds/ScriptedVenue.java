@@ -76,6 +76,10 @@ final class ScriptedVenue implements Clock, Network {
     final Map<Integer, List<Long>> delivered = new HashMap<>();
     /** By engine: the last such number, or 0 if it is only known to exist. */
     final Map<Integer, Long> deliveredToEngine = new HashMap<>();
+    /** By the number of a connection's Logon: the last that it had been sent when it was heard. */
+    final Map<Long, Long> visits = new HashMap<>();
+    /** The first number that each connection has asked for. */
+    final List<Long> lacked = new ArrayList<>();
 
     final List<ScriptedFrontEnd> frontEnds = new ArrayList<>();
     final Queue<Runnable> beforeNextStep = new ArrayDeque<>();
