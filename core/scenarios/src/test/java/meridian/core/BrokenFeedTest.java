@@ -29,6 +29,7 @@ class BrokenFeedTest {
     private static final int SOUND = 100;
     private static final int ALSO_SOUND = 101;
     private static final int BROKEN = 102;
+    private static final int FOURTH = 103;
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private final Crowd venue = new Crowd(6, 0);
@@ -260,12 +261,21 @@ class BrokenFeedTest {
         for (int feed = BROKEN; feed >= SOUND; feed--) {
             price(feed, 100);
         }
-        int listed = BOOK + 1;
-        send.listing(listed, InstrumentKind.Perpetual, 0, 100)
+
+        itDoesNotSetTheMarkOfANewListing(ALSO_SOUND);
+    }
+
+    private int listAt100(int book) {
+        send.listing(book, InstrumentKind.Perpetual, 0, 100)
                 .quantityDecimals((short) 6)
                 .indexStepBps((short) 250);
         send.request(Sender.OPERATOR);
         assertThat(venue.rejection()).isNull();
+        return book;
+    }
+
+    private void itDoesNotSetTheMarkOfANewListing(int secondSoundFeed) throws IOException {
+        int listed = listAt100(BOOK + 1);
         Core restored = Cores.copy(venue.core);
         venue.alsoTo(restored);
 
@@ -275,8 +285,46 @@ class BrokenFeedTest {
         assertThat(restored.stateHash()).isEqualTo(venue.core.stateHash());
 
         send.index(SOUND, listed, 101, send.nowNanos());
-        send.index(ALSO_SOUND, listed, 101, send.nowNanos());
+        send.index(secondSoundFeed, listed, 101, send.nowNanos());
         assertThat(venue.core.markPrice(listed)).isEqualTo(101);
+    }
+
+    /** A fourth feed pushes its word out of the book. If that one replaces a sound feed, the book is left with two words. */
+    @ParameterizedTest(name = "as a replacement: {0}")
+    @ValueSource(booleans = {false, true})
+    void norByKeepingQuietBesideAFourth(boolean replacement) throws IOException {
+        send.openSession(FOURTH, SessionKind.PriceFeed, 0);
+        for (int feed : new int[] {BROKEN, SOUND, ALSO_SOUND, FOURTH}) {
+            price(feed, 100);
+        }
+        if (replacement) {
+            send.disable(ALSO_SOUND, Flag.Yes);
+        }
+
+        itDoesNotSetTheMarkOfANewListing(FOURTH);
+    }
+
+    @Test
+    void norByNeverHavingSpokenBesideTwoThatHave() throws IOException {
+        price(SOUND, 100);
+        price(ALSO_SOUND, 100);
+
+        itDoesNotSetTheMarkOfANewListing(ALSO_SOUND);
+    }
+
+    /** The cost of the two cases above, and the runbook's way round it. */
+    @Test
+    void soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn() {
+        price(SOUND, 100);
+        price(ALSO_SOUND, 100);
+        int own = listAt100(BOOK + 1);
+
+        send.index(BROKEN, own, 101, send.nowNanos());
+        assertThat(venue.core.markPrice(own)).isEqualTo(100);
+
+        send.openSession(FOURTH, SessionKind.PriceFeed, 0);
+        send.index(FOURTH, own, 101, send.nowNanos());
+        assertThat(venue.core.markPrice(own)).isEqualTo(101);
     }
 
     @Test
@@ -298,11 +346,7 @@ class BrokenFeedTest {
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 86 / 100);
         expectNoLoss();
         for (int feed = ALSO_SOUND; feed <= BROKEN; feed++) {
-            int ownBook = feed;
-            send.listing(ownBook, InstrumentKind.Perpetual, 0, 100)
-                    .quantityDecimals((short) 6)
-                    .indexStepBps((short) 250);
-            send.request(Sender.OPERATOR);
+            int ownBook = listAt100(feed);
             send.index(feed, ownBook, 101, send.nowNanos());
             assertThat(venue.core.markPrice(ownBook)).isEqualTo(101);
         }

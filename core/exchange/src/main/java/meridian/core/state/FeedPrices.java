@@ -36,7 +36,7 @@ public final class FeedPrices extends DenseTable {
     private static final Column FRESH_STARTS = LAYOUT.unsigned("freshStarts", Byte.SIZE);
 
     /** It changes no result, and spares a venue with one feed a look at every book for each price. */
-    private boolean anyHasHadThree;
+    private boolean anyHasHadTwo;
 
     FeedPrices(Store store) {
         super(store, LAYOUT);
@@ -99,25 +99,22 @@ public final class FeedPrices extends DenseTable {
         return (waitNanos == 0 || waitNanos == PERIOD_NANOS && get(id, ALONE) > waitNanos) && !isOneOfThree(session);
     }
 
-    /** On any book, or it could set the mark of a new listing before the others had spoken there. */
+    /**
+     * On any book, or it could set the mark of a new listing before the others had spoken there. Its own word need not be kept,
+     * since it can keep quiet until a fourth feed has pushed that out.
+     */
     private boolean isOneOfThree(int session) {
-        for (int id = 1; anyHasHadThree && id <= highestRow(); id++) {
-            for (int place = 0; place < PLACES && hasThree(id); place++) {
-                if (get(id, SESSION[place]) == session) {
-                    return true;
-                }
+        for (int id = 1; anyHasHadTwo && id <= highestRow(); id++) {
+            if (other(id, session, 1) != NO_PLACE) {
+                return true;
             }
         }
         return false;
     }
 
-    private boolean hasThree(int id) {
-        return exists(id) && get(id, SESSION[PLACES - 1]) != 0;
-    }
-
     @Override
     protected void derive(int id) {
-        anyHasHadThree |= get(id, SESSION[PLACES - 1]) != 0;
+        anyHasHadTwo |= get(id, SESSION[1]) != 0;
     }
 
     /** For how long a word counts: a period for each other feed. */

@@ -50,8 +50,8 @@ final class LastWords {
         }
     }
 
-    boolean hasAsOneOfThree(Session feed) {
-        return words.size() == 3 && words.stream().anyMatch(word -> word.sender == feed);
+    boolean hasTwoBesides(Session feed) {
+        return others(feed).size() == 2;
     }
 
     boolean isAlone(Session feed) {

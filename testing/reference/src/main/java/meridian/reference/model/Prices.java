@@ -106,8 +106,8 @@ final class Prices {
     }
 
     private boolean isOneOfThree(Session feed, LastWords here) {
-        boolean anywhere = lastWords.values().stream().anyMatch(words -> words.hasAsOneOfThree(feed));
-        venue.countIf(anywhere && !here.hasAsOneOfThree(feed), Case.ONE_OF_THREE_ELSEWHERE);
+        boolean anywhere = lastWords.values().stream().anyMatch(words -> words.hasTwoBesides(feed));
+        venue.countIf(anywhere && !here.hasTwoBesides(feed), Case.ONE_OF_THREE_ELSEWHERE);
         return anywhere;
     }
 
