@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
@@ -132,6 +133,40 @@ class EmptyRecordsTest {
         }
     }
 
+    /** A client that closes in the orderly way keeps its socket open until it has the answer. */
+    @ParameterizedTest
+    @CsvSource({"SOUP", "RAW"})
+    void theOneThatSaysGoodbyeEndsTheLinkAfterAllThatCameBefore(Wire wire) throws Exception {
+        InetSocketAddress port = new InetSocketAddress("127.0.0.1", FreePorts.next());
+        Echo echo = new Echo();
+        try (Network network = new NettyNetwork(ClusterTls.forNode(cluster, "relay-1"));
+                Socket plain = new Socket()) {
+            network.listen(port, wire, echo);
+            plain.connect(port);
+            var sent = new FutureTask<>(() -> {
+                Socket secured = ClusterTls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
+                        .getSocketFactory()
+                        .createSocket(plain, port.getHostString(), port.getPort(), false);
+                for (int i = 0; i < 100; i++) {
+                    secured.getOutputStream().write(FRAME);
+                }
+                secured.shutdownOutput();
+                return secured;
+            });
+            new Thread(sent).start();
+            long startNanos = System.nanoTime();
+            while (!echo.closed && System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(30)) {
+                Thread.sleep(20); // So that the goodbye is read together with data.
+                network.poll(0);
+            }
+            sent.get();
+
+            assertThat(plain.isOutputShutdown()).isFalse();
+            assertThat(echo.closed).isTrue();
+            assertThat(echo.bytes).isEqualTo(wire == Wire.RAW ? 100 * FRAME.length : 100);
+        }
+    }
+
     private SSLSocket connect(InetSocketAddress port) throws IOException {
         return (SSLSocket) ClusterTls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
                 .getSocketFactory()
@@ -149,6 +184,8 @@ class EmptyRecordsTest {
 
     private static final class Echo implements LinkHandler {
         private int frames;
+        private int bytes;
+        private boolean closed;
 
         @Override
         public void onOpen(Link link) {}
@@ -156,11 +193,14 @@ class EmptyRecordsTest {
         @Override
         public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
             frames++;
+            bytes += length;
             link.send(frame, offset, length);
             link.flush();
         }
 
         @Override
-        public void onClose(Link link, String reason) {}
+        public void onClose(Link link, String reason) {
+            closed = true;
+        }
     }
 }

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FileRegion;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AbstractReferenceCounted;
@@ -313,6 +314,8 @@ final class ChannelLink extends FramedLink {
                 } else {
                     end("TLS failed: " + handshake.cause().getMessage());
                 }
+            } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
+                end("closed by the peer"); // It may keep its socket open for the answer, and Netty would too.
             }
         }
 
