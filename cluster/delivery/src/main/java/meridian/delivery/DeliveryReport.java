@@ -72,6 +72,11 @@ public final class DeliveryReport {
         add(key, engine, 0, -first);
     }
 
+    /** Says that numbers up to the second repeat reports from the first on, which are needed for as long as their repeats are. */
+    public void addRepeats(int key, int engine, long oldestOriginal, long newestRepeat) {
+        add(key, engine, oldestOriginal, -newestRepeat);
+    }
+
     /** Even an empty run says that there is such an engine. */
     public void add(int key, int engine, long from, long through) {
         entries.putInt(length, key);

@@ -38,6 +38,9 @@ final class Engines {
         // Of its connection that was heard last: the number of its Logon, and how far the stream had then come.
         long logon;
         long heardAfter;
+        // Of the repeats that it has come to.
+        long oldestOriginal = Long.MAX_VALUE;
+        long newestRepeat;
         boolean heardLately;
         /** The venue time from which it may have been silent. */
         long heardSecond;
@@ -88,15 +91,17 @@ final class Engines {
         }
     }
 
-    /** The newest word on where the run ends stands, so that a wrong one does not last. */
+    /** The newest word on where the run ends stands, so that a wrong one does not last. A negative end marks {@code DeliveryReport}'s other notes. */
     synchronized void note(long stream, int id, long from, long through) {
         if (!hasRoomFor(stream)) {
             return;
         }
         Engine engine = engine(stream, id);
         engine.heardLately = true;
-        if (through < 0) {
-            // A visit or a lack, as DeliveryReport writes them.
+        if (through < 0 && from > 0) {
+            engine.oldestOriginal = Math.min(engine.oldestOriginal, from);
+            engine.newestRepeat = Math.max(engine.newestRepeat, -through);
+        } else if (through < 0) {
             boolean hasNamesake = from < 0 ? engine.onVisit(-from, -through) : -through <= engine.through;
             if (hasNamesake) {
                 engine(stream, THE_REST).heardLately = true;
@@ -151,17 +156,25 @@ final class Engines {
         return ofFirm.size() < MOST_FIRMS || ofFirm.containsKey(stream);
     }
 
+    /** A repeat holds only its report's number, so an engine that has yet to come to one needs that report again. */
     synchronized boolean allHave(long stream, long number) {
         List<Engine> engines = ofFirm.get(stream);
         if (engines == null) {
             return false;
         }
+        long neededThrough = number;
+        long allThrough = Long.MAX_VALUE;
         for (int i = 0; i < engines.size(); i++) {
-            if (number < engines.get(i).from || number > engines.get(i).through) {
+            Engine engine = engines.get(i);
+            if (number < engine.from) {
                 return false;
             }
+            allThrough = Math.min(allThrough, engine.through);
+            if (number >= engine.oldestOriginal) {
+                neededThrough = Math.max(neededThrough, engine.newestRepeat);
+            }
         }
-        return true;
+        return neededThrough <= allThrough;
     }
 
     /** Nothing more is kept for those that have been silent since before this venue time. */

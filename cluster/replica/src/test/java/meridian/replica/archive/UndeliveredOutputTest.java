@@ -230,6 +230,22 @@ class UndeliveredOutputTest {
         assertThat(venue.read(CLEARING, FIRM, 11, 1).oldestRetained).isEqualTo(21);
     }
 
+    /** Number 7 repeats report 3, and holds only that number. */
+    @ParameterizedTest
+    @CsvSource({"6, 3", "7, 8"})
+    void aReportStaysWhileAnEngineLacksItsRepeat(long primaryHas, long oldestKept) {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, primaryHas);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 3, -7);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 1, 10);
+
+        overfill();
+
+        assertThat(venue.read(CLEARING, FIRM, 1, 1).oldestRetained).isEqualTo(oldestKept);
+        venue.expectMessages(CLEARING, FIRM, oldestKept, 10);
+    }
+
     /** This is also all that one engine says as it reads on. */
     @Test
     @ExpectedToFail(

@@ -9,7 +9,7 @@ import meridian.delivery.DeliveryReport;
 final class Receipts {
     private static final long NONE = Long.MAX_VALUE;
 
-    private record Question(String id, long from, long through, long reports, boolean owesNothing) {}
+    private record Question(String id, long from, long through, long reports, boolean owesNothing, long newestRepeat) {}
 
     private final boolean endAtReports;
 
@@ -30,6 +30,10 @@ final class Receipts {
     private long oldestRejected = NONE;
     /** The oldest that is not repeated any more. */
     private long oldestRefused = NONE;
+
+    // Of the repeats that this connection has come to, whoever they were for.
+    private long oldestOriginal = NONE;
+    private long newestRepeat;
 
     /** @param endAtReports for a client whose program is told only the numbers of reports, and starts again from the one after */
     Receipts(boolean endAtReports) {
@@ -56,6 +60,11 @@ final class Receipts {
         reports++;
     }
 
+    void onRepeatPassed(long number, long original) {
+        oldestOriginal = Math.min(oldestOriginal, original);
+        newestRepeat = Math.max(newestRepeat, number);
+    }
+
     /** The TestRequest may have been dropped, or answered out of turn. */
     void onTrouble() {
         asked = null;
@@ -78,7 +87,7 @@ final class Receipts {
      */
     String ask(boolean owesNothing) {
         long through = endAtReports ? Math.min(sentThrough, lastReport) : sentThrough;
-        asked = new Question("RECEIVED-" + ++questions, sentFrom, through, reports, owesNothing);
+        asked = new Question("RECEIVED-" + ++questions, sentFrom, through, reports, owesNothing, newestRepeat);
         return asked.id();
     }
 
@@ -92,6 +101,9 @@ final class Receipts {
 
     void report(DeliveryReport delivered, int sessionId, int engine) {
         if (answered != null) {
+            if (answered.newestRepeat() != 0) {
+                delivered.addRepeats(sessionId, engine, oldestOriginal, answered.newestRepeat());
+            }
             long firstLacking = Math.min(oldestRejected, oldestRefused);
             delivered.add(sessionId, engine, answered.from(), Math.min(answered.through(), firstLacking - 1));
         }

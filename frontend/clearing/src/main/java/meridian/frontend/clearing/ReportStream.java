@@ -411,10 +411,12 @@ final class ReportStream {
             }
         } else if (isOurReservation(message, offset)) {
             sendSessionMessage(number - era.base());
-        } else if (reserved.token() < 0
-                && !logon.lifelong()
-                && rejections.needs(number, -reserved.token(), hasNotSent(-reserved.token()), number <= highestSent)) {
-            if (!sendRepeat(number, -reserved.token(), nowNanos)) {
+        } else if (reserved.token() < 0) {
+            long original = -reserved.token();
+            receipts.onRepeatPassed(number, original);
+            if (logon.lifelong() || !rejections.needs(number, original, hasNotSent(original), number <= highestSent)) {
+                sendGapFill(number);
+            } else if (!sendRepeat(number, original, nowNanos)) {
                 return false;
             }
         } else {

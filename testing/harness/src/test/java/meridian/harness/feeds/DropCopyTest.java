@@ -237,6 +237,19 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
+    void beforeAReceiptForRejectedReportsItIsToldOfTheirRepeats() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        firm.reject(2, 99);
+        firm.reject(1, 99);
+        firm.expect("4 8 repeat 2-2", "5 8 repeat 1-1");
+        firm.stay(61, true);
+
+        assertThat(venue.delivered.get(FIRM).get(1)).isGreaterThan(5);
+        assertThat(venue.repeatsAtReceipts).containsOnly(List.of(1L, 5L));
+    }
+
+    @Test
     void replicasThatFreezeOrAreRebuiltInTurnDisconnectNobody() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");

@@ -192,9 +192,12 @@ final class ScriptedReplica implements ReplicaContext, History {
         venue.deliveredToEngine.putIfAbsent(engine, 0L);
         if (from < 0) {
             venue.visits.put(-from, -through);
+        } else if (through < 0 && from > 0) {
+            venue.repeats = List.of(from, -through);
         } else if (through < 0) {
             venue.lacked.add(-through);
         } else if (through >= Math.max(1, from)) {
+            venue.repeatsAtReceipts.add(venue.repeats);
             venue.delivered.put(key, List.of(from, through));
             venue.deliveredToEngine.put(engine, through);
         }

@@ -78,6 +78,10 @@ final class ScriptedVenue implements Clock, Network {
     final Map<Integer, Long> deliveredToEngine = new HashMap<>();
     /** By the number of a connection's Logon: the last that it had been sent when it was heard. */
     final Map<Long, Long> visits = new HashMap<>();
+    /** The oldest report that has a repeat, and the newest repeat, as they stood when each receipt came. */
+    final List<List<Long>> repeatsAtReceipts = new ArrayList<>();
+
+    List<Long> repeats = List.of();
     /** The first number that each connection has asked for. */
     final List<Long> lacked = new ArrayList<>();
 

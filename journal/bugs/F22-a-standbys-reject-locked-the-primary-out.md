@@ -1,0 +1,26 @@
+# F22: A report that a standby had rejected locked the primary out
+
+Status: fixed.
+
+Found by: a tester of the clients, on real processes.
+
+## How it showed
+
+A firm's primary took three reports and stopped. Its standby rejected one of them, and took the repeat. Once the archive had been thinned, the primary was told at every Logon that messages were no longer retained, and got no more fills.
+All the reports that it lacked had been kept.
+
+## Cause
+
+A repeat holds only the number of its report. Both engines had given a receipt for the report, so the archive dropped it, but the primary had yet to come to the repeat.
+
+## Fix
+
+Ahead of each receipt, a front end names the oldest report and the newest repeat among the repeats that the connection has come to. From that report on, nothing counts as delivered until every engine has passed that repeat (`Engines.allHave`).
+
+## Test
+
+`UndeliveredOutputTest.aReportStaysWhileAnEngineLacksItsRepeat` and `DropCopyTest.beforeAReceiptForRejectedReportsItIsToldOfTheirRepeats`, which failed before.
+
+## Cost
+
+While an engine is away and another rejects, the reports since the oldest rejected one are kept for their day too. A firm that rejects more often than it gives receipts may have all its reports kept. A connection that has come to a repeat has one more entry in each report of deliveries.
