@@ -23,7 +23,7 @@ An engine is reported as its Logon is answered, since a tester lost one whose fr
 A tester of the fix found, on real processes, that a replaced snapshotter copied its peer's chunks but not its engines, so replacing both disks in turn forgot a standby that was away.
 A snapshotter now asks its peer for its engines whenever it looks for gaps (`ArchiveRefill`), and takes those that it does not know, unless it has forgotten them for their silence.
 
-An engine that came and went while both snapshotters were away stayed unknown. A replica now tells a snapshotter that returns of the visits that it may have missed (`RecentVisits`).
+An engine that came and went while both snapshotters were away stayed unknown, and a tester found that losing both disks at once forgot those that had left. A replica now tells a snapshotter that returns of the last day's visits (`RecentVisits`).
 
 Engines with the same SenderCompID are told apart by what one engine never does: two of its connections are alive at once, or it asks for a number that it has given a receipt for. Front ends report each connection's
 span of numbers and what it lacked. On either sign the archive counts one more engine, which never has anything, and which is forgotten like any other. Refusing the second connection would lock out an engine whose old one is dead but not yet closed.
@@ -35,16 +35,16 @@ Without either sign no fix is possible, short of never dropping a report early. 
 In `UndeliveredOutputTest`, `aReportStaysUntilEachOfTheFirmsEnginesHasIt` and the two cases after it failed while the archive took all engines for one.
 `DropCopyTest.eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt` has the front end's part, with the two cases after it. All failed before.
 `UndeliveredOutputTest.orSinceBeforeTheirDisksWereReplacedInTurn` failed until engines were copied.
-`orThatCameAndWentWhileBothSnapshottersWereAway` and the two cases after it failed before, as did `DropCopyTest.theArchiveIsToldHowLongEachConnectionWasHeardAndWhatItLacked` and the case after it.
+`orThatCameAndWentWhileBothSnapshottersWereAway` and the cases after it, up to `orWhoseNameHasAskedForWhatItHadGivenAReceiptFor`, failed before, as did `DropCopyTest.theArchiveIsToldHowLongEachConnectionWasHeardAndWhatItLacked` and the case after it.
 
 ## Cost
 
 After an engine has left for good, or has changed its SenderCompID, its session's reports are kept for a day as undelivered, which raises that alert once. That includes each restart of a `DropCopyClient` that has no name.
 Each entry of a report of deliveries is four bytes longer, between front ends and replicas and on to the snapshotters.
 Each snapshotter asks the other for its engines every 2 s, at 24 bytes an engine. An older binary does not answer, so nothing is learnt from it.
-One engine that winds its numbers back, or whose old connection's last words arrive late, passes for two, and its reports are kept for a day. A front end reports a connection as it begins and ends, besides each round.
+One engine that winds its numbers back, or whose old connection's last words arrive late, passes for two, and its reports are kept for a day. A snapshotter that restarts within a day of an engine's leaving counts its day afresh. A front end reports a connection as it begins and ends, besides each round.
 
 ## Still open
 
 Engines with the same SenderCompID still count as one if they are never connected at once, and neither asks for a number that the snapshotters remember a receipt for. The venue cannot tell those from one engine that reconnects, so each must be given its own name
-(`UndeliveredOutputTest.orThatGoesByItsPrimarysName`). An engine also stays unknown if both snapshotters miss its only visit, and the replica that was told of it restarts before either is back.
+(`UndeliveredOutputTest.orThatGoesByItsPrimarysName`). An engine that is away is also forgotten if both snapshotters have lost their disks or missed its visits, and the replica that was told of it has restarted too (`orWhoseReplicaHasRestartedAsWell`).

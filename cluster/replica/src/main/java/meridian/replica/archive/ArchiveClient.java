@@ -7,6 +7,7 @@ import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.replica.History;
@@ -29,7 +30,7 @@ public final class ArchiveClient implements AutoCloseable {
     private final Queue<Read> waiting = new ArrayDeque<>();
 
     private final DeliveryNotes notes = new DeliveryNotes();
-    private final RecentVisits visits = new RecentVisits();
+    private final RecentVisits visits;
     private final Clock clock;
 
     private int preferred;
@@ -37,6 +38,7 @@ public final class ArchiveClient implements AutoCloseable {
 
     public ArchiveClient(Node node, Network network) {
         clock = node.clock();
+        visits = new RecentVisits(TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.UNDELIVERED_KEEP_S)));
         snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .map(config -> new Snapshotter(node, network, config))
                 .toArray(Snapshotter[]::new);
@@ -68,21 +70,13 @@ public final class ArchiveClient implements AutoCloseable {
     /** As {@link History#onDelivered}. */
     public void onDelivered(Channel channel, int key, int engine, long from, long through) {
         long stream = StreamId.of(channel, key);
-        if (channel == Channel.CLEARING && (from < 0 || through == 0)) {
-            visits.add(stream, engine, from, through, clock.nanoTime(), allAnsweredNanos());
+        if (channel == Channel.CLEARING) {
+            visits.add(stream, engine, from, through, clock.nanoTime());
         }
         notes.add(stream, engine, from, through);
         if (notes.isFull()) {
             sendNotes();
         }
-    }
-
-    private long allAnsweredNanos() {
-        long earliestNanos = clock.nanoTime();
-        for (Snapshotter snapshotter : snapshotters) {
-            earliestNanos = snapshotter.answeredNanos - earliestNanos < 0 ? snapshotter.answeredNanos : earliestNanos;
-        }
-        return earliestNanos;
     }
 
     private void sendNotes() {
@@ -171,13 +165,11 @@ public final class ArchiveClient implements AutoCloseable {
         /** A frozen process still accepts connections, so only a frame shows that it is there. */
         private boolean answering;
 
-        private long answeredNanos;
         private long chunksOpened;
         private long owingSinceNanos;
 
         Snapshotter(Node node, Network network, NodeConfig config) {
             super(node.clock(), network, config.extraAddress());
-            answeredNanos = node.clock().nanoTime();
         }
 
         void upkeep(long nowNanos) {
@@ -202,9 +194,9 @@ public final class ArchiveClient implements AutoCloseable {
             }
         }
 
-        private void tellOfVisitsMeanwhile() {
+        private void tellOfVisits(long nowNanos) {
             DeliveryNotes missed = new DeliveryNotes();
-            visits.repeatSince(answeredNanos, (stream, engine, from, through) -> {
+            visits.repeat(nowNanos, (stream, engine, from, through) -> {
                 missed.add(stream, engine, from, through);
                 if (missed.isFull()) {
                     tell(missed);
@@ -227,9 +219,8 @@ public final class ArchiveClient implements AutoCloseable {
             }
             if (!answering) {
                 answering = true;
-                tellOfVisitsMeanwhile();
+                tellOfVisits(nowNanos);
             }
-            answeredNanos = nowNanos;
             byte kind = frame.getByte(offset);
             long number = frame.getLong(offset + ArchiveAnswer.NUMBER, ArchiveAnswer.ORDER);
             if (kind == ArchiveAnswer.HEARTBEAT) {

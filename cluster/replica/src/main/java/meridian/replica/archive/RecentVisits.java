@@ -1,19 +1,15 @@
 package meridian.replica.archive;
 
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
- * The notes that said that an engine was there, for a snapshotter that was away at the time. A front end repeats receipts, but never
- * speaks again of an engine that has left, and an archive keeps nothing for one that it has not heard of.
+ * The notes that said that an engine was there, for a snapshotter that was away at the time or has lost its disk. A front end repeats
+ * receipts, but never speaks again of an engine that has left, and an archive keeps nothing for one that it has not heard of.
  */
 final class RecentVisits {
-    /** A snapshotter may have died before it had saved what it was last told. */
-    private static final long UNSAVED_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-    private static final int MOST_VISITS = 1 << 14;
+    private static final int MOST_NOTES = 1 << 13;
 
     interface Handler {
         void onVisit(long stream, int engine, long from, long through);
@@ -23,31 +19,36 @@ final class RecentVisits {
 
     private record LastWord(long through, long atNanos) {}
 
-    /** Oldest word first. */
-    private final Map<Visit, LastWord> visits = new LinkedHashMap<>();
+    // Oldest word first. They are apart, so that one engine's many connections do not push out another engine.
+    private final Map<Visit, LastWord> engines = new LinkedHashMap<>();
+    private final Map<Visit, LastWord> connections = new LinkedHashMap<>();
+    private final long keepNanos;
 
-    /** @param allAnsweredNanos every snapshotter has answered since then */
-    void add(long stream, int engine, long from, long through, long nowNanos, long allAnsweredNanos) {
-        Visit visit = new Visit(stream, engine, from);
-        visits.remove(visit);
-        visits.put(visit, new LastWord(through, nowNanos));
-        for (Iterator<LastWord> oldest = visits.values().iterator(); oldest.hasNext(); oldest.remove()) {
-            if (mayBeUnknown(oldest.next(), allAnsweredNanos) && visits.size() <= MOST_VISITS) {
-                return;
-            }
+    RecentVisits(long keepNanos) {
+        this.keepNanos = keepNanos;
+    }
+
+    /** For any note of an engine's. One with a negative beginning is a connection's span of numbers. */
+    void add(long stream, int engine, long from, long through, long nowNanos) {
+        put(engines, new Visit(stream, engine, 0), new LastWord(0, nowNanos));
+        if (from < 0) {
+            put(connections, new Visit(stream, engine, from), new LastWord(through, nowNanos));
         }
     }
 
-    /** For a snapshotter that last answered at that time. */
-    void repeatSince(long answeredNanos, Handler handler) {
-        visits.forEach((visit, word) -> {
-            if (mayBeUnknown(word, answeredNanos)) {
-                handler.onVisit(visit.stream(), visit.engine(), visit.from(), word.through());
-            }
-        });
+    void repeat(long nowNanos, Handler handler) {
+        for (Map<Visit, LastWord> notes : List.of(engines, connections)) {
+            notes.values().removeIf(word -> nowNanos - word.atNanos() > keepNanos);
+            notes.forEach(
+                    (visit, word) -> handler.onVisit(visit.stream(), visit.engine(), visit.from(), word.through()));
+        }
     }
 
-    private static boolean mayBeUnknown(LastWord word, long answeredNanos) {
-        return answeredNanos - word.atNanos() < UNSAVED_NANOS;
+    private static void put(Map<Visit, LastWord> notes, Visit visit, LastWord word) {
+        notes.remove(visit);
+        notes.put(visit, word);
+        if (notes.size() > MOST_NOTES) {
+            notes.remove(notes.keySet().iterator().next());
+        }
     }
 }

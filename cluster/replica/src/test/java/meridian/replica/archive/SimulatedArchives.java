@@ -44,13 +44,13 @@ final class SimulatedArchives {
 
     final Scheduler scheduler = new Scheduler(1);
     final ClusterConfig cluster;
-    final ArchiveClient client;
     final Snapshotter[] snapshotters = new Snapshotter[2];
 
     /** Sees each frame between the client and a snapshotter. */
     UnaryOperator<byte[]> onAnswer = frame -> frame;
 
     UnaryOperator<byte[]> onQuestion = frame -> frame;
+    ArchiveClient client;
     long head;
     long certifiedAtMost = Long.MAX_VALUE;
     long venueAheadNanos;
@@ -64,6 +64,7 @@ final class SimulatedArchives {
 
     private final Fabric fabric;
     private final long[][] lastNumbers = new long[Channel.values().length][16];
+    private SimulatedNode gateway;
 
     SimulatedArchives(ClusterLayout layout) {
         cluster = layout.nodes(NodeRole.SNAPSHOTTER, 2)
@@ -79,7 +80,14 @@ final class SimulatedArchives {
                         archivePorts.contains(server) ? (fromServer ? onAnswer : onQuestion).apply(frame) : frame);
         start(0);
         start(1);
-        SimulatedNode gateway = node(cluster.nodes(NodeRole.GATEWAY).get(0));
+        restartClient();
+    }
+
+    void restartClient() {
+        if (gateway != null) {
+            gateway.process().kill();
+        }
+        gateway = node(cluster.nodes(NodeRole.GATEWAY).get(0));
         Network network = gateway.newNetwork();
         client = new ArchiveClient(gateway, network);
         gateway.run("client", network, slowly(client::poll));

@@ -164,6 +164,46 @@ class UndeliveredOutputTest {
         venue.expectMessages(CLEARING, FIRM, 1, 10);
     }
 
+    @Test
+    void orThatLeftAnHourBeforeBothDisksWereLostAtOnce() throws IOException {
+        venue = new SimulatedArchives(layout());
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, -1, -1);
+
+        expectReportsToBeKeptAfterBothDisksAreLost();
+    }
+
+    @Test
+    @ExpectedToFail(value = "F21: engines are not in the stream", withExceptions = AssertionError.class)
+    void orWhoseReplicaHasRestartedAsWell() throws IOException {
+        venue = new SimulatedArchives(layout());
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, -1, -1);
+        venue.runMillis(5_000);
+        venue.restartClient();
+
+        expectReportsToBeKeptAfterBothDisksAreLost();
+    }
+
+    private void expectReportsToBeKeptAfterBothDisksAreLost() throws IOException {
+        venue.produce(CLEARING, FIRM, 10);
+        venue.cut();
+        venue.runMillis(HOURS.toMillis(1));
+        for (int each = 0; each < 2; each++) {
+            venue.kill(each);
+            Path chunks = venue.snapshotters[each].files().get(0).getParent();
+            IoUtil.delete(chunks.toFile(), false);
+            IoUtil.delete(chunks.resolveSibling("output-engines").toFile(), false);
+        }
+        venue.start(0);
+        venue.start(1);
+        venue.runMillis(5_000);
+        venue.produce(CLEARING, FIRM, 10);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 20);
+
+        overfill();
+
+        venue.expectMessages(CLEARING, FIRM, 11, 20);
+    }
+
     /** Each connection logged on at one number, and was last heard when it had been sent another. */
     @ParameterizedTest
     @CsvSource({"1, 4, 2, 10", "2, 4, 1, 10", "3, 3, 1, 10"})
