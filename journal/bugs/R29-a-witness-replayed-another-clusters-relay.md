@@ -34,7 +34,7 @@ A relay now takes the head only from sequencers and vouched relays, never skips 
 
 The same tester had `replay` print that relay's records as the venue's. The tools of history now take records, the head and the oldest number only from relays that are vouched for.
 `RelayFaultTest.norDoesAReaderOfHistoryTakeItsRecords` failed before. If every relay has restarted and there is no quorum, they refuse, and point to `replay --files`, which is what the runbook for a lost quorum uses.
-`put-back` and the repair of a stream still read any keeper, since they check the digests.
+`put-back` and the repair of a stream still read any keeper, and check the digests. [D30](D30-put-back-took-a-foreign-relays-history.md), [D31](D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) and [R32](R32-a-sound-relay-followed-a-forked-one.md) are the holes that were left.
 
 Such a relay still said that it was ready, although no replica would read it. It is now ready only once it is vouched for, and until then says where its stream ends and where the sequencers' does.
 A leader ticks ten times a second, so a sound relay waits no longer than that, even in an idle venue. The cost is that a relay which restarts while nobody leads is not ready until somebody does.

@@ -15,6 +15,7 @@ import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.Block;
+import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
@@ -318,6 +319,18 @@ public final class Applier implements Duty, Standing {
 
     CheckpointExchange exchange() {
         return exchange;
+    }
+
+    /** The block of this member's stream that holds the number, or else its last. All were committed. Blocks on the disk. */
+    Optional<Block> committedUpTo(long sequence) {
+        long wanted = Math.min(sequence, log.lastSequence());
+        log.force();
+        Block block = new Block();
+        try (SegmentReader files = new SegmentReader(log.directory())) {
+            return wanted > 0 && files.read(wanted, block) == SegmentReader.Result.FOUND
+                    ? Optional.of(block)
+                    : Optional.empty();
+        }
     }
 
     /** Has the stream and the log carry on from this checkpoint, as if it were a peer's. */

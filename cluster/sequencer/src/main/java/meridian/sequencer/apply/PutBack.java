@@ -31,15 +31,20 @@ public final class PutBack {
 
     private final Numbering numbering;
     private final Origin origin;
+    /** A block that the relay's history must have too, or it would replace records that were acknowledged. */
+    private final Optional<Block> committed;
+
+    private long firstDigest = Origin.UNKNOWN;
     private boolean broken;
 
-    private PutBack(NumberingState start, Origin origin) {
+    private PutBack(NumberingState start, Origin origin, Optional<Block> committed) {
         this.origin = origin;
+        this.committed = committed;
         numbering = new Numbering(start);
     }
 
     /**
-     * Changes nothing.
+     * Changes nothing, except that a member which has no origin takes that of the history which it accepts.
      *
      * @param removed a sequencer that has a better log than any member. It cannot stand, so this one goes on from it
      */
@@ -63,10 +68,13 @@ public final class PutBack {
                     .findFirst()
                     .orElse(members);
         }
+        Origin origin = applier.exchange().origin();
+        Optional<Block> committed = applier.committedUpTo(finding.relaySequence());
         for (NumberingState start : starts) {
-            Optional<NumberingState> state =
-                    new PutBack(start, applier.exchange().origin()).follow(node, relay, finding.relaySequence());
+            PutBack attempt = new PutBack(start, origin, committed);
+            Optional<NumberingState> state = attempt.follow(node, relay, finding.relaySequence());
             if (state.isPresent()) {
+                origin.adoptIfUnknown(attempt.firstDigest);
                 return new Checkpoint(new Position(Math.max(1, best.term()), best.index() + 2), members, state.get());
             }
         }
@@ -96,10 +104,11 @@ public final class PutBack {
     }
 
     private void onBlock(Block block) {
-        broken = broken || !numbering.adopt(block);
-        if (!broken) {
-            origin.onBlock(block);
-        }
+        firstDigest = block.firstSequence() == 1 ? block.digest() : firstDigest;
+        boolean contradicts = committed
+                .filter(own -> block.contains(own.firstSequence()) && block.digest() != own.digest())
+                .isPresent();
+        broken = broken || contradicts || origin.differsFrom(firstDigest) || !numbering.adopt(block);
     }
 
     public static void awaitInstalled(Node node, CommittedLog raft, Checkpoint rebuilt) throws IOException {

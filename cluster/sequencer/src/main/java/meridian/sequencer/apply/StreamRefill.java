@@ -1,5 +1,8 @@
 package meridian.sequencer.apply;
 
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.NumberingState;
@@ -16,6 +19,9 @@ final class StreamRefill implements AutoCloseable {
     private final Network network;
     private final StreamLog log;
     private final NumberingState target;
+    /** Less those that have turned out to hold another history. All are tried again when none is left. */
+    private final List<InetSocketAddress> sources = new ArrayList<>();
+
     private StreamReader reader;
 
     StreamRefill(Node node, Network network, StreamLog log, NumberingState target) {
@@ -61,8 +67,10 @@ final class StreamRefill implements AutoCloseable {
     }
 
     private void readFrom(long sequence) {
-        reader =
-                StreamReader.ofAnyKeeper(node.clock(), network, StreamReader.sourcesFor(node), sequence, this::onBlock);
+        if (sources.isEmpty()) {
+            sources.addAll(StreamReader.sourcesFor(node));
+        }
+        reader = StreamReader.ofAnyKeeper(node.clock(), network, sources, sequence, this::onBlock);
     }
 
     private void onBlock(Block block) {
@@ -75,6 +83,9 @@ final class StreamRefill implements AutoCloseable {
         }
         log.append(block);
         if (log.lastSequence() >= target.sequence()) {
+            if (!isDone()) {
+                sources.remove(reader.source());
+            }
             close();
         }
     }

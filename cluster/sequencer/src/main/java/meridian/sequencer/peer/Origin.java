@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Origin {
     /** As on an empty disk. It differs from no other. */
-    static final long UNKNOWN = 0;
+    public static final long UNKNOWN = 0;
 
     private static final Logger LOG = LoggerFactory.getLogger(Origin.class);
 
@@ -36,7 +36,7 @@ public final class Origin {
         return digest;
     }
 
-    boolean differsFrom(long other) {
+    public boolean differsFrom(long other) {
         long own = digest;
         return own != UNKNOWN && other != UNKNOWN && own != other;
     }
@@ -49,7 +49,7 @@ public final class Origin {
     }
 
     /** A member that starts from a checkpoint never makes the first block. */
-    void adoptIfUnknown(long other) {
+    public void adoptIfUnknown(long other) {
         if (digest == UNKNOWN) {
             set(other);
         }

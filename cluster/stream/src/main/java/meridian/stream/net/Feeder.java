@@ -26,7 +26,7 @@ public final class Feeder implements AutoCloseable {
     private long wantedSequence;
     private long waitingSinceNanos;
 
-    public Feeder(Clock clock, Network network, List<InetSocketAddress> addresses) {
+    Feeder(Clock clock, Network network, List<InetSocketAddress> addresses) {
         this(clock, network, addresses, false);
     }
 
@@ -117,11 +117,6 @@ public final class Feeder implements AutoCloseable {
         return source.isAlive(nowNanos) && (!vouchedOnly || source.isVouchedFor());
     }
 
-    /** See {@link Standing#isVouchedFor}. There must be a source. */
-    public boolean sourceIsVouchedFor() {
-        return sources[current].isVouchedFor();
-    }
-
     public boolean hasSource() {
         return current != NONE;
     }
@@ -131,17 +126,6 @@ public final class Feeder implements AutoCloseable {
         long head = 0;
         for (Source source : sources) {
             if (counts(source, nowNanos)) {
-                head = Math.max(head, source.lastSequence());
-            }
-        }
-        return head;
-    }
-
-    /** The same among the relays that are {@linkplain Standing#isVouchedFor vouched for}. */
-    public long vouchedHead(long nowNanos) {
-        long head = 0;
-        for (Source source : sources) {
-            if (source.isAlive(nowNanos) && source.isVouchedFor()) {
                 head = Math.max(head, source.lastSequence());
             }
         }
@@ -160,11 +144,11 @@ public final class Feeder implements AutoCloseable {
         return first;
     }
 
-    /** The newest retain-from that a live relay has seen, if it is vouched for. */
+    /** The newest retain-from that a live source has seen. */
     public long retainFrom(long nowNanos) {
         long retainFrom = 0;
         for (Source source : sources) {
-            if (source.isAlive(nowNanos) && source.isVouchedFor()) {
+            if (counts(source, nowNanos)) {
                 retainFrom = Math.max(retainFrom, source.retainFrom());
             }
         }

@@ -98,6 +98,11 @@ public final class StreamReader implements Duty {
         return blocks;
     }
 
+    /** For the handler: the place, among the servers, of the one that has sent the block. */
+    public int source() {
+        return feeder.source();
+    }
+
     public long nextSequence() {
         return nextSequence;
     }

@@ -15,8 +15,8 @@ import meridian.stream.net.Source;
 import meridian.stream.net.Standing;
 
 /**
- * Fills a relay's log. A block is taken on the word of a majority of sequencers, or of one relay, which had such a
- * word. Hearing a block twice does no harm, so a second way in is simply opened beside one that seems stuck.
+ * Fills a relay's log. A block is taken on the word of a majority of sequencers, or of one relay, which has had such a
+ * word since its start. Hearing a block twice does no harm, so a second way in is simply opened beside one that seems stuck.
  */
 final class Upstream implements Standing, AutoCloseable {
     private static final int BYTES_PER_CYCLE = 256 << 10;
@@ -59,7 +59,7 @@ final class Upstream implements Standing, AutoCloseable {
         this.log = log;
         this.isRoot = place.isRoot();
         this.sequencers = new Quorum(node, network);
-        this.relays = new Feeder(
+        this.relays = Feeder.ofVouchedRelays(
                 node.clock(),
                 network,
                 Stream.concat(place.upstream().stream(), place.others().stream())
@@ -117,13 +117,12 @@ final class Upstream implements Standing, AutoCloseable {
             return block;
         }
         block = relays.blockAt(nextSequence, nowNanos);
-        boolean skips = nextSequence > log.lastSequence() + 1;
-        if (block != null && (!fits(block) || (skips && !relays.sourceIsVouchedFor()))) {
+        if (block != null && !fits(block)) {
             // One of us is wrong. If we are, we starve, ask the sequencers, and find out.
             relays.distrust(nowNanos);
             return null;
         }
-        vouchedFor |= block != null && relays.sourceIsVouchedFor();
+        vouchedFor |= block != null;
         return block;
     }
 
@@ -150,7 +149,7 @@ final class Upstream implements Standing, AutoCloseable {
         } else {
             sequencers.close();
         }
-        head = Math.max(relays.vouchedHead(nowNanos), sequencers.head(nowNanos));
+        head = Math.max(relays.head(nowNanos), sequencers.head(nowNanos));
         reviewMajority(nowNanos);
     }
 
@@ -193,7 +192,7 @@ final class Upstream implements Standing, AutoCloseable {
     private void skipWhatIsGone(long nowNanos) {
         long first = Math.min(
                 relays.firstAvailable(nextSequence, nowNanos), sequencers.firstAvailable(nextSequence, nowNanos));
-        if (first == nextSequence || first > Math.max(relays.vouchedHead(nowNanos), sequencers.head(nowNanos))) {
+        if (first == nextSequence || first > Math.max(relays.head(nowNanos), sequencers.head(nowNanos))) {
             return;
         }
         boolean released = first <= Math.max(relays.retainFrom(nowNanos), sequencers.retainFrom(nowNanos));
@@ -204,7 +203,6 @@ final class Upstream implements Standing, AutoCloseable {
         }
     }
 
-    /** Having added a block is not enough: two relays whose disks are of one other history fill each other up. */
     @Override
     public boolean isVouchedFor() {
         return vouchedFor;

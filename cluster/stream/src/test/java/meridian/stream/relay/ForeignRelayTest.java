@@ -3,23 +3,63 @@ package meridian.stream.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import meridian.platform.node.LiveNode;
 import meridian.stream.History;
 import meridian.stream.StreamCluster;
+import meridian.stream.log.StreamLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sound nodes are not blamed by a relay with another cluster's disk, nor taken for one. */
+/** Sound nodes do not follow a relay whose disk has another history, are not blamed by it, and are not taken for one. */
 class ForeignRelayTest {
     @TempDir
     Path directory;
 
+    /** As after records have been given up. The other history is the longer, so that its relay cannot halt. */
+    @Test
+    void aSoundRelayDoesNotFollowOneWhoseHistoryPartsWhereItsOwnEnds() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-1");
+            cluster.awaitRelay("relay-2");
+            cluster.awaitReplica();
+            cluster.stop("relay-2");
+            try (var node = LiveNode.embedded(cluster.node("relay-1").cluster(), "relay-2");
+                    StreamLog forked = StreamLog.open(node)) {
+                forked.append(History.block(1_001, forked.lastDigest(), 0, 1));
+                History.extend(forked, 5_000, 0);
+            }
+
+            cluster.start("relay-2");
+
+            expectRelayStaysAt(1_000, cluster);
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+        }
+    }
+
+    @Test
+    void anEmptyRelayDoesNotFillItselfFromAForeignOne() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.giveForeignDisk("relay-2", 0, 5_000);
+
+            expectRelayStaysAt(0, cluster);
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+        }
+    }
+
+    private static void expectRelayStaysAt(long sequence, StreamCluster cluster) {
+        for (int round = 0; round < 5; round++) {
+            cluster.expectReplicaStaysAt(sequence);
+        }
+        assertThat(cluster.number("relay-1", "sequence")).isEqualTo(sequence);
+    }
+
     @Test
     void itDoesNotAccuseTheSequencersOfDissent() {
-        try (var cluster = new StreamCluster(directory, 3, 2)) {
-            cluster.giveForeignDisk("relay-1", 0, 1_000);
-            cluster.expectReplicaStaysAt(0);
-            cluster.giveForeignDisk("relay-2", 0, 2_000);
-            cluster.await("it has been filled up", () -> cluster.number("relay-1", "sequence") == 2_000);
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.giveForeignDisk("relay-1", 50, 1_050); // It ends in the middle of one of their blocks.
 
             cluster.commit(3_000);
 

@@ -253,7 +253,7 @@ class RelayFaultTest {
         }
     }
 
-    /** One has more of it than the other, which therefore adds blocks. The sequencers have yet to come so far. */
+    /** One has more of it than the other, which could therefore add blocks. The sequencers have yet to come so far. */
     @Test
     void twoRelaysWithAnotherClustersDisksDoNotVouchForEachOther() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
@@ -269,9 +269,13 @@ class RelayFaultTest {
             cluster.start("relay-1");
             cluster.expectReplicaStaysAt(0);
             cluster.start("relay-2");
-            cluster.await("relay-1 is filled up", () -> cluster.number("relay-1", "sequence") == 2_000);
 
-            cluster.expectReplicaStaysAt(0);
+            for (int round = 0; round < 5; round++) {
+                cluster.expectReplicaStaysAt(0);
+            }
+            assertThat(cluster.number("relay-1", "sequence")).isEqualTo(1_000);
+            assertThat(cluster.number("relay-1", "stream_trusted")).isZero();
+            assertThat(cluster.number("relay-2", "stream_trusted")).isZero();
             assertThat(((RelayTail) cluster.tail()).judge(1_500, 0, 0)).isEqualTo(Verdict.NOT_YET);
 
             cluster.stop("relay-1", "relay-2");

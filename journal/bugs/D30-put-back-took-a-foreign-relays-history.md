@@ -1,0 +1,30 @@
+# D30: `put-back` took another history from a relay, over a sound log
+
+Status: fixed.
+
+Found by: a tester of the fix for R29, on real processes.
+
+## How it showed
+
+One relay had the disk of an earlier cluster that had got further. After a power cut the sequencers asked for `put-back`, since that relay held more than they did.
+With two of their disks lost, the command replaced the survivor's history by the other cluster's, and a confirmed deposit was gone. With none lost it refused, but had already given a sound sequencer the other cluster's origin, and no leader came.
+
+## Cause
+
+If the relay's records do not follow the log's end, which may never have been committed, `put-back` starts from the checkpoint. It then held them against nothing that came later.
+A young venue has no checkpoint, and every first block follows that. The origin was set by that block as it was read.
+
+## Fix
+
+The relay's first block must have the sequencer's origin, if that is known. And the relay must have the newest block of the sequencer's own stream that it reaches, since only committed entries get there.
+That also refuses a history which began as the venue's. An origin is taken only if there was none, and only once the records have been accepted.
+
+If every sequencer's disk is lost, nothing is left to hold a relay against. The runbook now has the operator compare the relays with each other first.
+
+## Test
+
+`WrongRelayTest.anotherClustersRecordsAreNotPutBack` and `norAreThoseOfAHistoryThatBeganAsOurs`, which failed before.
+
+## Cost
+
+Beside such a relay the sequencers still wait and ask for `put-back`. After the refusal the operator has to stop that relay and restart them.
