@@ -15,7 +15,7 @@ We infer that the wall clock then stepped, so that the load, which started later
 
 ## Fix
 
-`meridian bench` sets its clock again as a run begins.
+`meridian bench` and `meridian chaos` set their clock again as each run begins.
 
 ## Test
 

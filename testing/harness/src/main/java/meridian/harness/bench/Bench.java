@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.load.LoadGenerator;
+import meridian.harness.load.RunClock;
 import meridian.harness.report.HtmlReport;
 import meridian.harness.report.Report;
 import meridian.harness.report.Summary;
@@ -51,6 +52,7 @@ public final class Bench {
     }
 
     public Report run() throws Exception {
+        RunClock.setByWallClock();
         LoggerFactory.getILoggerFactory(); // Or the threads that come to start it at once would make it complain.
         try (Workspace workspace = new Workspace(options.data, workload)) {
             progress("running " + workload.name() + "; the logs are in " + workspace.logs());

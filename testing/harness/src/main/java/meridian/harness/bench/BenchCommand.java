@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.harness.core.CoreBench;
-import meridian.harness.load.RunClock;
 import meridian.harness.report.Report;
 import meridian.harness.workload.Workload;
 import meridian.harness.workload.WorkloadException;
@@ -46,7 +45,6 @@ public final class BenchCommand implements Subcommand {
         if (threads != null) {
             throw new OperatorException("--threads needs --core-only");
         }
-        RunClock.setByWallClock();
         return new Bench(read(), options, System.out).run().passed() ? 0 : 1;
     }
 

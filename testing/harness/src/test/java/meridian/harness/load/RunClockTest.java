@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.operator.Main;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A benchmark and the processes that it starts must agree about the time, or the load looks late (L18). */
@@ -26,11 +30,12 @@ class RunClockTest {
         RunClock.setByWallClock();
     }
 
-    @Test
-    void aStepOfTheWallClockBeforeARunDoesNotMatter(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"bench ../../workloads/spot.toml", "chaos --seed 1"})
+    void aStepOfTheWallClockBeforeARunDoesNotMatter(String command, @TempDir Path directory) throws Exception {
         stepTheWallClockForward();
 
-        beginARun(directory);
+        beginARun(command, directory);
 
         expectANewProcessToAgree();
     }
@@ -38,16 +43,19 @@ class RunClockTest {
     @Test
     @ExpectedToFail(value = "L18: each process goes by the wall clock", withExceptions = AssertionError.class)
     void norDoesOneWhileItStartsItsProcesses(@TempDir Path directory) throws Exception {
-        beginARun(directory);
+        beginARun("chaos --seed 1", directory);
 
         stepTheWallClockForward();
 
         expectANewProcessToAgree();
     }
 
-    /** It sets the clock and then finds no workload, so no cluster is started. */
-    private static void beginARun(Path directory) {
-        Main.commandLine().execute("bench", directory.resolve("absent.toml").toString());
+    /** It sets the clock and then cannot make its directory, so no cluster is started. */
+    private static void beginARun(String command, Path directory) throws IOException {
+        Path inTheWay = Files.createFile(directory.resolve("data"));
+        Main.commandLine()
+                .execute(Stream.concat(Stream.of(command.split(" ")), Stream.of("--data", inTheWay.toString()))
+                        .toArray(String[]::new));
     }
 
     /** A test may not set the machine's clock. To have read it before a step forward is to be that far behind it. */
