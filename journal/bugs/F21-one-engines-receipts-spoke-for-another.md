@@ -24,6 +24,7 @@ A tester of the fix found, on real processes, that a replaced snapshotter copied
 A snapshotter now asks its peer for its engines whenever it looks for gaps (`ArchiveRefill`), and takes those that it does not know, unless it has forgotten them for their silence.
 
 An engine that came and went while both snapshotters were away stayed unknown, and a tester found that losing both disks at once forgot those that had left. A replica now tells a snapshotter that returns of the last day's visits (`RecentVisits`).
+The runbook for records that are lost for good left `output-engines/` behind, as a tester of the operator's tools found. It now keeps it (`LostRecordsRunbookTest.itKeepsEachDirectoryThatTheArchiveCannotMakeAgain`, which failed before).
 
 Engines with the same SenderCompID are told apart by what one engine never does: two of its connections are alive at once, or it asks for a number that it has given a receipt for. Front ends report each connection's
 span of numbers and what it lacked. On either sign the archive counts one more engine, which never has anything, and which is forgotten like any other. Refusing the second connection would lock out an engine whose old one is dead but not yet closed.

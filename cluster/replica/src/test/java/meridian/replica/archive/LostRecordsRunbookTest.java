@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.replica.snapshot.SnapshotStore;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,23 @@ class LostRecordsRunbookTest {
         assertThat(shell.waitFor()).isZero();
         assertThat(within).allMatch(Files::exists);
         assertThat(beyond).noneMatch(Files::exists);
+    }
+
+    @Test
+    void itKeepsEachDirectoryThatTheArchiveCannotMakeAgain(@TempDir Path directory) throws IOException {
+        ChunkStore store = new ChunkStore(directory.resolve("output"), 1 << 20);
+        store.engines().note(1, 1, 0, 0);
+        store.engines().save(THINNED_AT_SECOND, true);
+        String[] needed = Stream.of(directory.toFile().list())
+                .filter(name -> !name.endsWith("-spare"))
+                .map(name -> "`" + name + "/`")
+                .toArray(String[]::new);
+
+        assertThat(needed).hasSizeGreaterThan(1);
+        assertThat(Files.readAllLines(RUNBOOK))
+                .filteredOn(line -> line.contains("each snapshotter its"))
+                .singleElement(InstanceOfAssertFactories.STRING)
+                .contains(needed);
     }
 
     private static String command() throws IOException {
