@@ -8,6 +8,7 @@ Found by: a tester of the fix for R29, on real processes.
 
 One relay had the disk of an earlier cluster that had got further. After a power cut the sequencers asked for `put-back`, since that relay held more than they did.
 With two of their disks lost, the command replaced the survivor's history by the other cluster's, and a confirmed deposit was gone. With none lost it refused, but had already given a sound sequencer the other cluster's origin, and no leader came.
+A relay with a longer history from before a restore lost a deposit too, with every disk sound and no `override`.
 
 ## Cause
 
@@ -19,12 +20,14 @@ A young venue has no checkpoint, and every first block follows that. The origin 
 The relay's first block must have the sequencer's origin, if that is known. And the relay must have the newest block of the sequencer's own stream that it reaches, since only committed entries get there.
 That also refuses a history which began as the venue's. An origin is taken only if there was none, and only once the records have been accepted.
 
-If every sequencer's disk is lost, nothing is left to hold a relay against. The runbook now has the operator compare the relays with each other first.
+A power cut takes what the stream has not forced, which in a quiet venue could be all since the histories parted. They part at a new term, so a sequencer now forces its stream within a tenth of a second of each term's first block.
+
+If no sequencer has kept its stream, nothing but the origin, or not even that, is left to hold a relay against. The runbook now has the operator compare the relays with each other first.
 
 ## Test
 
-`WrongRelayTest.anotherClustersRecordsAreNotPutBack` and `norAreThoseOfAHistoryThatBeganAsOurs`, which failed before.
+`WrongRelayTest.anotherClustersRecordsAreNotPutBack`, `norAreThoseOfAHistoryThatBeganAsOurs` and `theFirstBlockOfANewTermIsForcedToDisk`, which failed before. The tester's three reproductions now keep the deposit.
 
 ## Cost
 
-Beside such a relay the sequencers still wait and ask for `put-back`. After the refusal the operator has to stop that relay and restart them.
+Beside such a relay the sequencers still wait and ask for `put-back`. After the refusal the operator has to stop that relay and restart them. Each election costs each sequencer one more fsync, in the background.

@@ -23,3 +23,10 @@ A keeper whose block at the checkpoint has the wrong digest is left out of the l
 ## Cost
 
 None. The stream is still fetched once in vain from each such relay that comes first.
+
+## Review
+
+A tester of the fix, on real processes, gave the relay a foreign stream that ended before the checkpoint. Without a quorum it could not halt. Two empty sequencers fetched all of it, and then refused every sound block for ever, so no leader came.
+
+If no block has come for 3 s and a keeper has contradicted the last one, the fetch now starts again without the keeper that sent that one. That may be the sound one, so all are tried again whenever the rest bring nothing for as long.
+`WrongRelayTest.norDoesItStayWhereThatRelaysStreamEnds` failed before.

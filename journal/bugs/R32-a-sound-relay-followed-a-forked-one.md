@@ -7,7 +7,7 @@ Found by: a tester of the fix for R29, on real processes.
 ## How it showed
 
 The sequencers had gone on from an earlier copy, and a relay came back with the longer history that had been given up. Another relay, which was fetching history, read on from it past the fork, and stayed vouched for.
-All three witnesses certified that history, and `replay` printed a deposit that the sequencers did not have. An empty relay could also fill itself from another cluster's, and then nothing traded.
+All three witnesses certified that history, and `replay` printed a deposit that the sequencers did not have. An empty relay could also fill itself from another cluster's, or skip to where that one began and wait there, and then nothing traded.
 
 ## Cause
 

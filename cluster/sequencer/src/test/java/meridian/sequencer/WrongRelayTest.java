@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import jdk.jfr.consumer.RecordingStream;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.stream.block.Block;
@@ -21,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A relay's disk has another history, which has got further than the sequencers' own. */
+/** A relay's disk has another history than the sequencers'. */
 @Timeout(180)
 class WrongRelayTest {
     private static final String SURVIVOR = "sequencer-1";
@@ -36,7 +39,7 @@ class WrongRelayTest {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             tradeAndLoseTwoDisks(cluster);
             FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory(SURVIVOR)));
-            writeWrongHistory(cluster, null);
+            writeWrongHistory(cluster, null, WRONG_RECORDS);
 
             expectARefusalThatLosesNothing(cluster);
         }
@@ -49,7 +52,7 @@ class WrongRelayTest {
             Block first = new Block();
             try (var files = new SegmentReader(StreamLog.directoryIn(cluster.directory(SURVIVOR)))) {
                 assertThat(files.read(1, first)).isEqualTo(SegmentReader.Result.FOUND);
-                writeWrongHistory(cluster, first);
+                writeWrongHistory(cluster, first, WRONG_RECORDS);
             }
 
             expectARefusalThatLosesNothing(cluster);
@@ -60,7 +63,7 @@ class WrongRelayTest {
     void anEmptySequencerFetchesItsStreamFromThatRelayOnlyOnce() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             cluster.trade(16_000); // More than a leader keeps in its log.
-            writeWrongHistory(cluster, null);
+            writeWrongHistory(cluster, null, WRONG_RECORDS);
             try (LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1")) {
                 Relay.start(relay);
                 String emptied = cluster.followers().get(0);
@@ -79,6 +82,49 @@ class WrongRelayTest {
         }
     }
 
+    /** That relay cannot halt while it hears no majority, and no sound keeper's block follows on from its last. */
+    @Test
+    void norDoesItStayWhereThatRelaysStreamEnds() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(16_000);
+            writeWrongHistory(cluster, null, 5_000);
+            String emptied = cluster.followers().get(0);
+            try (LiveNode relay = LiveNode.embedded(cluster.fileWithout(cluster.names()), "relay-1")) {
+                Relay.start(relay);
+                cluster.crash(emptied);
+                cluster.wipe(emptied);
+
+                cluster.start(emptied);
+
+                cluster.stopAndCheckStreams();
+            }
+        }
+    }
+
+    /** A history that was given up differs from there on, so this block must be there to refuse it after a power cut. */
+    @Test
+    void theFirstBlockOfANewTermIsForcedToDisk() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                RecordingStream forces = new RecordingStream()) {
+            cluster.trade(100);
+            cluster.awaitAllApplied();
+            Path stream =
+                    StreamLog.directoryIn(cluster.directory(cluster.followers().get(0)));
+            AtomicInteger forced = new AtomicInteger();
+            forces.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+            forces.onEvent("jdk.FileForce", force -> {
+                if (String.valueOf(force.getString("path")).startsWith(stream.toString())) {
+                    forced.incrementAndGet();
+                }
+            });
+            forces.startAsync();
+
+            cluster.crash(cluster.leader());
+
+            cluster.await("a follower to force its stream", () -> forced.get() > 0);
+        }
+    }
+
     private static void tradeAndLoseTwoDisks(Cluster cluster) throws IOException {
         cluster.trade(100);
         cluster.awaitAllApplied();
@@ -88,13 +134,13 @@ class WrongRelayTest {
     }
 
     /** @param first the block that it shares with the venue's history, or null */
-    private static void writeWrongHistory(Cluster cluster, Block first) {
+    private static void writeWrongHistory(Cluster cluster, Block first, long records) {
         try (LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1");
                 StreamLog log = StreamLog.open(relay)) {
             if (first != null) {
                 log.append(first);
             }
-            while (log.lastSequence() < WRONG_RECORDS) {
+            while (log.lastSequence() < records) {
                 BlockBuilder block = new BlockBuilder().begin(log.lastSequence() + 1, log.lastDigest());
                 while (block.count() < 100) {
                     block.add(RecordKind.TICK, 0, new UnsafeBuffer(new byte[0]), 0, 0);

@@ -46,6 +46,7 @@ public final class Applier implements Duty, Standing {
     private Numbering numbering;
     private Position applied;
     private Membership membership;
+    private long forcedTerm;
 
     /** At a start, the stream is cut back only when there is something to put in its place. */
     private boolean streamAligned;
@@ -131,6 +132,7 @@ public final class Applier implements Duty, Standing {
             if (block != null) {
                 exchange.origin().onBlock(block);
                 log.append(block);
+                forceOncePerTerm(entry.position().term());
             }
         } else if (entry.membership() != null) {
             membership = entry.membership();
@@ -149,6 +151,14 @@ public final class Applier implements Duty, Standing {
             undecided = null;
         }
         return length;
+    }
+
+    /** A history parts from one that was given up at a new term. {@link PutBack} needs that block, also after a power cut. */
+    private void forceOncePerTerm(long term) {
+        if (term != forcedTerm) {
+            forcedTerm = term;
+            log.forceSoon();
+        }
     }
 
     private int alignStream(long nowNanos) {
@@ -252,6 +262,7 @@ public final class Applier implements Duty, Standing {
         checkpointer.reset();
         stopRefill();
         streamAligned = false;
+        forcedTerm = Position.NONE.term();
         replayed = false;
     }
 

@@ -3,6 +3,7 @@ package meridian.sequencer.apply;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.NumberingState;
@@ -15,14 +16,18 @@ import meridian.stream.net.StreamReader;
  * digest vouches for all of them.
  */
 final class StreamRefill implements AutoCloseable {
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final Node node;
     private final Network network;
     private final StreamLog log;
     private final NumberingState target;
-    /** Less those that have turned out to hold another history. All are tried again when none is left. */
+    /** Less those that seem to hold another history. All are tried again when the rest bring nothing. */
     private final List<InetSocketAddress> sources = new ArrayList<>();
 
     private StreamReader reader;
+    private InetSocketAddress lastSource;
+    private long progressNanos;
 
     StreamRefill(Node node, Network network, StreamLog log, NumberingState target) {
         this.node = node;
@@ -52,8 +57,24 @@ final class StreamRefill implements AutoCloseable {
             readFrom(log.lastSequence() + 1);
         } else if (reader.gone()) {
             skipTo(reader.oldest());
+        } else if (nowNanos - progressNanos > PATIENCE_NANOS) {
+            progressNanos = nowNanos;
+            tryOthers();
         }
-        return reader != null && log.hasRoom() ? reader.doWork(nowNanos) : 0;
+        int blocks = reader != null && log.hasRoom() ? reader.doWork(nowNanos) : 0;
+        progressNanos = blocks > 0 || !log.hasRoom() ? nowNanos : progressNanos;
+        return blocks;
+    }
+
+    /** When no keeper continues what has been fetched, and one contradicts it, either may be the wrong one. */
+    private void tryOthers() {
+        if (reader.isContradicted()) {
+            sources.remove(lastSource);
+            startOver();
+        } else if (sources.size() < StreamReader.sourcesFor(node).size()) {
+            close();
+            sources.clear();
+        }
     }
 
     /** Retention has dropped what lies between. */
@@ -70,6 +91,7 @@ final class StreamRefill implements AutoCloseable {
         if (sources.isEmpty()) {
             sources.addAll(StreamReader.sourcesFor(node));
         }
+        progressNanos = node.clock().nanoTime();
         reader = StreamReader.ofAnyKeeper(node.clock(), network, sources, sequence, this::onBlock);
     }
 
@@ -82,9 +104,10 @@ final class StreamRefill implements AutoCloseable {
             return;
         }
         log.append(block);
+        lastSource = sources.get(reader.source());
         if (log.lastSequence() >= target.sequence()) {
             if (!isDone()) {
-                sources.remove(reader.source());
+                sources.remove(lastSource);
             }
             close();
         }

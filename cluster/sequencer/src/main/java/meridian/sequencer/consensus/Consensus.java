@@ -197,6 +197,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.DISK_STUCK, raft.isDiskStuck());
         set(flags, Flag.TIME_AGREED, time.venueClock().basis() == VenueClock.Basis.AGREEMENT);
         set(flags, Flag.TIME_FROM_LOG, time.venueClock().basis() == VenueClock.Basis.LOG);
+        set(flags, Flag.OUTAGE_ALLOWED_FOR, time.venueClock().hasAllowedForOutage());
         Optional<RelayCheck.Finding> finding = relays.findingFor(last);
         set(flags, Flag.RELAYS_UNCHECKED, finding.isEmpty());
         set(flags, Flag.RELAY_AHEAD, finding.flatMap(RelayCheck.Finding::relay).isPresent());

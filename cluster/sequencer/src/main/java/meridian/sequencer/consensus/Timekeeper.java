@@ -39,8 +39,10 @@ public final class Timekeeper {
                 .filter(heard -> heard.answeredNanos() - heard.askedNanos() <= SLOWEST_ANSWER_NANOS)
                 .filter(heard -> voters.contains(heard.report().id()))
                 .toList();
-        usable.forEach(heard ->
-                venueClock.onPeer(heard.report().venueNanos() - heard.answeredNanos(), basisOf(heard.report())));
+        usable.forEach(heard -> venueClock.onPeer(
+                heard.report().venueNanos() - heard.answeredNanos(),
+                basisOf(heard.report()),
+                heard.report().is(Flag.OUTAGE_ALLOWED_FOR)));
         if (stampNanos > 0) {
             venueClock.onStamped(stampNanos - clock.nanoTime());
         }

@@ -38,7 +38,7 @@ public final class VenueClock {
     private volatile long offsetNanos;
     private volatile Basis basis = Basis.OWN_CLOCK;
     private volatile boolean heardMajority;
-    private boolean outageNoted;
+    private volatile boolean outageNoted;
     private volatile long ownErrorNanos;
     private volatile long refusedStepNanos;
 
@@ -53,6 +53,11 @@ public final class VenueClock {
 
     public Basis basis() {
         return basis;
+    }
+
+    /** Whether {@link #UNMEASURED_OUTAGE_NANOS} is in its time already, by its own doing or a peer's. */
+    public boolean hasAllowedForOutage() {
+        return outageNoted;
     }
 
     /** Until then it may have missed a whole outage, and a stamp would make the prices from before that look new. */
@@ -71,9 +76,10 @@ public final class VenueClock {
     }
 
     /** A member that has seen no agreement since its start goes by the venue time of a peer that knows better. */
-    public synchronized void onPeer(long venueOffsetNanos, Basis peerBasis) {
+    public synchronized void onPeer(long venueOffsetNanos, Basis peerBasis, boolean allowsForOutage) {
         if (peerBasis == Basis.LOG && basis != Basis.AGREEMENT) {
             onStamped(venueOffsetNanos);
+            outageNoted |= allowsForOutage;
         } else if (peerBasis.compareTo(basis) > 0) {
             offsetNanos = venueOffsetNanos;
             basis = peerBasis;

@@ -56,7 +56,9 @@ public record Report(
         /** It has not compared the present end of its log with the relays, which it does only while nobody leads. */
         RELAYS_UNCHECKED,
         /** A relay holds records that its log would not give. */
-        RELAY_AHEAD
+        RELAY_AHEAD,
+        /** Its venue time already allows for an outage whose length the clocks did not settle. */
+        OUTAGE_ALLOWED_FOR
     }
 
     public boolean is(Flag flag) {

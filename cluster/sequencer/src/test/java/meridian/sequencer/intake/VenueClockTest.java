@@ -75,7 +75,7 @@ class VenueClockTest {
         clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
         assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - HOUR + VenueClock.UNMEASURED_OUTAGE_NANOS);
 
-        clock.onPeer(RIGHT, VenueClock.Basis.AGREEMENT);
+        clock.onPeer(RIGHT, VenueClock.Basis.AGREEMENT, false);
         clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
         assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
     }
@@ -101,6 +101,22 @@ class VenueClockTest {
         clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
 
         assertThat(clock.timeNanos(0)).isGreaterThan(RIGHT - 2 * DAY + 30 * SECOND);
+    }
+
+    @Test
+    void suchAnOutageIsAllowedForOnceAndNotByEachMemberThatStarts() {
+        VenueClock first = new VenueClock(RIGHT);
+        first.onStamped(RIGHT - 2 * DAY);
+        first.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
+        VenueClock later = new VenueClock(RIGHT);
+        later.onStamped(RIGHT - 2 * DAY);
+
+        later.onPeer(first.timeNanos(0), first.basis(), first.hasAllowedForOutage());
+        later.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
+
+        assertThat(later.timeNanos(0))
+                .isEqualTo(first.timeNanos(0))
+                .isEqualTo(RIGHT - 2 * DAY + VenueClock.UNMEASURED_OUTAGE_NANOS);
     }
 
     @Test

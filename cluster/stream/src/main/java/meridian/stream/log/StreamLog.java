@@ -30,6 +30,7 @@ public final class StreamLog implements AutoCloseable {
     private final Path directory;
     private final Executor background;
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
+    private final AtomicBoolean forceWanted = new AtomicBoolean();
     private final Runnable backgroundWrite = this::writeInBackground;
     private final long droppedBytes;
     private final StreamArchive archive; // Null if there is none.
@@ -144,6 +145,11 @@ public final class StreamLog implements AutoCloseable {
         });
     }
 
+    /** The same with the next write in the background, which {@link #upkeep} sees to. Never blocks. */
+    public void forceSoon() {
+        forceWanted.set(true);
+    }
+
     /** Drops every block that ends after the number. If that is before the oldest, the log starts again from 1. */
     public void truncateAfter(long sequence) {
         withFiles(() -> {
@@ -249,7 +255,11 @@ public final class StreamLog implements AutoCloseable {
     private synchronized void writeInBackground() {
         if (!closed) {
             withFiles(() -> {
+                boolean forcing = forceWanted.getAndSet(false);
                 writeAll();
+                if (forcing) {
+                    files.force();
+                }
                 retireOneSegment();
             });
             if (archive != null) {

@@ -31,6 +31,7 @@ public final class StreamReader implements Duty {
     private long nextSequence;
     private long lastDigest;
     private boolean chained;
+    private boolean contradicted;
     private boolean closed;
 
     /** The first block is the one that holds {@code fromSequence}. Each is valid only during the call. */
@@ -83,10 +84,12 @@ public final class StreamReader implements Duty {
                 break;
             }
             if (chained && (block.firstSequence() != nextSequence || block.previousDigest() != lastDigest)) {
+                contradicted = true;
                 feeder.distrust(nowNanos);
                 break;
             }
             chained = true;
+            contradicted = false;
             lastDigest = block.digest();
             nextSequence = block.lastSequence() + 1;
             bytes += block.length();
@@ -101,6 +104,11 @@ public final class StreamReader implements Duty {
     /** For the handler: the place, among the servers, of the one that has sent the block. */
     public int source() {
         return feeder.source();
+    }
+
+    /** Whether, since the last block, a server has sent one that does not follow on from it. */
+    public boolean isContradicted() {
+        return contradicted;
     }
 
     public long nextSequence() {
