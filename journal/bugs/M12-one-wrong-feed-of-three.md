@@ -63,13 +63,14 @@ which is more than that long could bear. Nothing was found in 400 sieges.
 
 ## Cost
 
-The rules change in both versions, so the histories were recorded again, and data and snapshots have format 5.
+The rules change in both versions, so the histories were recorded again, and snapshots have format 5.
 
 The index is as late as the second quickest feed, where it used to follow the quickest. While the last of two waits to be believed, it stands still, where it used to go on for a step. After an outage it grows older until a second feed is back,
 so a short timeout can run out. An operator's price lasts only until two feeds have spoken. A feed that is retired must have its session disabled, or it still counts among a book's three.
 
 Once one book has two feeds, no other feed is believed by itself anywhere. So a book with a single feed of its own then stands still and raises the alert until it has a second session, and so does one whose other feeds were disabled:
-`BrokenFeedTest.soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn`. That changed neither recorded history, but data in which such a feed was believed replays differently.
+`BrokenFeedTest.soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn`. That changed neither recorded history, but history in which such a feed was believed would replay differently.
+So would some from before the first fix for new listings. Data therefore has format 6, and a node refuses 5 (`NodeCommandTest.everyKindOfNodeRefusesAnotherReleasesData`). Snapshots are read as before.
 
 ## Still open
 

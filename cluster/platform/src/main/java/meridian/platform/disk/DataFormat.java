@@ -14,8 +14,8 @@ import meridian.platform.config.ConfigException;
  * perfectly well, but replaying it under today's rules would give other answers than its clients were given.
  */
 public final class DataFormat {
-    /** Release 0.1.0, which wrote no marker, counts as 1. History in formats 2 to 4 was made under other rules for prices and margin. */
-    private static final String CURRENT = "5";
+    /** Release 0.1.0, which wrote no marker, counts as 1. History in formats 2 to 5 was made under other rules for prices and margin. */
+    private static final String CURRENT = "6";
 
     private static final String MARKER = "format";
     private static final String SET_ASIDE = "damaged-";
