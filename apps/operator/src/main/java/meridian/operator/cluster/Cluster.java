@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import meridian.operator.OperatorException;
@@ -61,7 +62,11 @@ public final class Cluster {
     }
 
     private NodeStatus status(NodeConfig node, Duration timeout) {
-        return new NodeStatus(node, admin.status(node, timeout).orElse(MissingNode.getInstance()));
+        try {
+            return new NodeStatus(node, admin.statusOrWhyNot(node, timeout));
+        } catch (IOException e) {
+            return new NodeStatus(node, MissingNode.getInstance(), AdminClient.isOverKeys(e));
+        }
     }
 
     /** Asks all of them at once, so that silent nodes cost one timeout between them. */
@@ -113,7 +118,24 @@ public final class Cluster {
 
     /** @param sequencers whom to ask, at each attempt */
     public NodeStatus awaitLeader(Duration timeout, Supplier<List<NodeConfig>> sequencers) {
-        return Await.found("a leader", timeout, "no sequencer leads", () -> leaderAmong(statuses(sequencers.get())));
+        AtomicReference<List<NodeStatus>> heard = new AtomicReference<>();
+        Await.until("a leader", timeout, () -> {
+            heard.set(statuses(sequencers.get()));
+            return whyNoLeader(heard.get());
+        });
+        return leaderAmong(heard.get()).orElseThrow();
+    }
+
+    /** The leader may be among those that are not heard. */
+    private static Optional<String> whyNoLeader(List<NodeStatus> sequencers) {
+        List<NodeStatus> silent =
+                sequencers.stream().filter(status -> !status.answered()).toList();
+        String finding = silent.isEmpty()
+                ? "no sequencer leads"
+                : silent.size() == sequencers.size()
+                        ? "no sequencer answers"
+                        : "no sequencer leads, of those that answer";
+        return Await.unless(leaderAmong(sequencers).isPresent(), finding + NodeStatus.troubles(silent));
     }
 
     /** Empty if the node does not answer. */

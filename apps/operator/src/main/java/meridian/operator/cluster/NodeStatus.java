@@ -10,8 +10,16 @@ import java.util.stream.Collectors;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
-/** What a node said about itself. A node that did not answer has a missing {@code json}, and 0 for every number. */
-public record NodeStatus(NodeConfig node, JsonNode json) {
+/**
+ * What a node said about itself. A node that did not answer has a missing {@code json}, and 0 for every number.
+ *
+ * @param keysRefused whether it could not be asked because of its keys or ours, and so may well be running
+ */
+public record NodeStatus(NodeConfig node, JsonNode json, boolean keysRefused) {
+    public NodeStatus(NodeConfig node, JsonNode json) {
+        this(node, json, false);
+    }
+
     /** The witnesses' node IDs, according to the replica that has certified the most. */
     public static List<Integer> witnessIds(List<NodeStatus> statuses) {
         return statuses.stream()
@@ -89,7 +97,10 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
 
     public Optional<String> whyNotReady() {
         if (!answered()) {
-            return Optional.of("does not answer");
+            return Optional.of(
+                    keysRefused
+                            ? "does not answer, since its keys or yours were refused: see docs/runbooks/keys.md"
+                            : "does not answer");
         }
         return Await.unless(ready(), String.join("; ", texts("not_ready")));
     }

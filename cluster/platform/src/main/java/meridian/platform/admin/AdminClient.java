@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
@@ -75,10 +76,20 @@ public final class AdminClient {
 
     public Optional<JsonNode> status(NodeConfig node, Duration timeout) {
         try {
-            return Optional.of(JSON.readTree(request(node, "GET", "/status", timeout)));
+            return Optional.of(statusOrWhyNot(node, timeout));
         } catch (IOException e) {
             return Optional.empty();
         }
+    }
+
+    public JsonNode statusOrWhyNot(NodeConfig node, Duration timeout) throws IOException {
+        return JSON.readTree(request(node, "GET", "/status", timeout));
+    }
+
+    /** Whether one side turned the other's handshake down. One that was only cut short, as by a node that dies, does not count. */
+    public static boolean isOverKeys(IOException failure) {
+        return failure.getCause() instanceof SSLHandshakeException handshake
+                && !(handshake.getCause() instanceof IOException);
     }
 
     public String metrics(NodeConfig node) throws IOException {

@@ -103,7 +103,7 @@ public final class SequencerCommands {
                 return cluster.awaitLeader(ELECTION_PATIENCE);
             } catch (OperatorException e) {
                 throw new OperatorException(
-                        "no sequencer leads, so how far the change got is not known. Give the command again when one does",
+                        "no sequencer leads, of those that answer, so how far the change got is not known. Give the command again when one does",
                         e);
             }
         }

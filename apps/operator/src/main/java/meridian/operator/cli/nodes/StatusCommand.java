@@ -59,13 +59,13 @@ public final class StatusCommand extends ClusterCommand {
             } else {
                 table.row(
                         status.name(),
-                        "down",
+                        status.keysRefused() ? "unknown" : "down",
                         "",
                         "",
                         "",
                         "",
                         status.node().rolesLabel(),
-                        notesOnSilent(status.node(), full));
+                        status.keysRefused() ? status.whyNotReady().orElseThrow() : notesOnSilent(status.node(), full));
             }
         }
         table.print(out);
