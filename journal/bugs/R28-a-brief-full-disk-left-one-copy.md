@@ -38,6 +38,7 @@ And a chunk's name was not forced to the disk before history could go for it. `U
 
 The same tester saw **a replay fill the disk and stop its node,** since room was looked at once a second. Nor was it looked at while nothing undelivered was held, so a replay could write a whole archive's worth into any room.
 The writer now looks after each chunk, and waits below a quarter of the reserve (`DiskRoom`). `UndeliveredOutputTest.aFastReplayDoesNotFillTheDisk` and `norDoesAnyReplayOfAGapThoughItRunsToItsEnd` failed before.
+A tester found that with a reserve under 64 MB it then waited for room that upkeep never made. A chunk is now at most a quarter of the reserve (`butItDoesNotWaitWhileASmallReserveIsFree`, which failed before).
 
 **Output that was thinned during a replay expired early,** since it was dated by the core's time, which then lay in the past. An engine that was heard of meanwhile was forgotten early for the same reason.
 Neither is now dated until the core has caught up. `UndeliveredOutputTest.whatIsThinnedDuringAReplayHasItsWholeDay` and `anEngineThatIsHeardOfDuringAReplayHasItsWholeDayToo` failed before.

@@ -27,6 +27,9 @@ import meridian.replica.peer.PeerClient;
 public final class OutputArchive {
     private static final long MAX_BATCH_BYTES = 32 << 20;
     private static final int LEAST_CHUNKS = 16;
+    /** A replay waits for the room of two chunks, and upkeep makes room at once only up to half the reserve. */
+    private static final int LEAST_CHUNKS_IN_RESERVE = 4;
+
     private static final long EARLY_CUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Node node;
@@ -43,7 +46,9 @@ public final class OutputArchive {
         this.mayServe = mayServe;
         this.store = new ChunkStore(
                 node.config().directory().resolve("output"), node.cluster().bytes(Setting.OUTPUT_ARCHIVE_MB));
-        batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
+        long reserveBytes = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
+        batchBytes = (int) Math.min(
+                MAX_BATCH_BYTES, Math.min(store.maxBytes() / LEAST_CHUNKS, reserveBytes / LEAST_CHUNKS_IN_RESERVE));
         room = new DiskRoom(node, store, freeBytes, batchBytes);
         requireOwnFormat();
         this.earlyCutNanos = node.clock().nanoTime() - EARLY_CUT_NANOS;
