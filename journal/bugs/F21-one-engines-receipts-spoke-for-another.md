@@ -26,8 +26,9 @@ A snapshotter now asks its peer for its engines whenever it looks for gaps (`Arc
 An engine that came and went while both snapshotters were away stayed unknown, and a tester found that losing both disks at once forgot those that had left. A replica now tells a snapshotter that returns of the last day's visits (`RecentVisits`).
 The runbook for records that are lost for good left `output-engines/` behind, as a tester of the operator's tools found. It now keeps it (`LostRecordsRunbookTest.itKeepsEachDirectoryThatTheArchiveCannotMakeAgain`, which failed before).
 
-Engines with the same SenderCompID are told apart by what one engine never does: two of its connections are alive at once, or it asks for a number that it has given a receipt for. Front ends report each connection's
+Engines with the same SenderCompID are told apart by what one engine seldom does: two of its connections are open at once, or it asks for a number that it has given a receipt for. Front ends report each connection's
 span of numbers and what it lacked. On either sign the archive counts one more engine, which never has anything, and which is forgotten like any other. Refusing the second connection would lock out an engine whose old one is dead but not yet closed.
+At first a span ended at the connection's last message, and a tester lost the reports of an engine that was between two heartbeats.
 
 Without either sign no fix is possible, short of never dropping a report early. If one engine leaves at number 4 and its namesake later logs on and asks for 5, the venue gets the very bytes that one engine sends when it reconnects.
 
@@ -36,14 +37,14 @@ Without either sign no fix is possible, short of never dropping a report early. 
 In `UndeliveredOutputTest`, `aReportStaysUntilEachOfTheFirmsEnginesHasIt` and the two cases after it failed while the archive took all engines for one.
 `DropCopyTest.eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt` has the front end's part, with the two cases after it. All failed before.
 `UndeliveredOutputTest.orSinceBeforeTheirDisksWereReplacedInTurn` failed until engines were copied.
-`orThatCameAndWentWhileBothSnapshottersWereAway` and the cases after it, up to `orWhoseNameHasAskedForWhatItHadGivenAReceiptFor`, failed before, as did `DropCopyTest.theArchiveIsToldHowLongEachConnectionWasHeardAndWhatItLacked` and the case after it.
+`orThatCameAndWentWhileBothSnapshottersWereAway` and the cases after it, up to `orWhoseNameHasAskedForWhatItHadGivenAReceiptFor`, failed before, as did `DropCopyTest.theArchiveIsToldHowLongEachConnectionWasOpenAndWhatItLacked` and the case after it.
 
 ## Cost
 
 After an engine has left for good, or has changed its SenderCompID, its session's reports are kept for a day as undelivered, which raises that alert once. That includes each restart of a `DropCopyClient` that has no name.
 Each entry of a report of deliveries is four bytes longer, between front ends and replicas and on to the snapshotters.
 Each snapshotter asks the other for its engines every 2 s, at 24 bytes an engine. An older binary does not answer, so nothing is learnt from it.
-One engine that winds its numbers back, or whose old connection's last words arrive late, passes for two, and its reports are kept for a day. A snapshotter that restarts within a day of an engine's leaving counts its day afresh. A front end reports a connection as it begins and ends, besides each round.
+One engine that winds its numbers back, or reconnects before its old connection is known to be dead, passes for two, and its reports are kept for a day. A snapshotter that restarts within a day of an engine's leaving counts its day afresh. A front end reports a connection as it begins and ends, besides each round.
 
 ## Still open
 

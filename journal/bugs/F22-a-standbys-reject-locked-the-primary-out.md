@@ -1,6 +1,6 @@
 # F22: A report that a standby had rejected locked the primary out
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the clients, on real processes.
 
@@ -16,11 +16,17 @@ A repeat holds only the number of its report. Both engines had given a receipt f
 ## Fix
 
 Ahead of each receipt, a front end names the oldest report and the newest repeat among the repeats that the connection has come to. From that report on, nothing counts as delivered until every engine has passed that repeat (`Engines.allHave`).
+A tester of the fix lost a report that was rejected after its receipt, by an engine that then left. So a front end also says that at once, at each rejection and repeat.
 
 ## Test
 
-`UndeliveredOutputTest.aReportStaysWhileAnEngineLacksItsRepeat` and `DropCopyTest.beforeAReceiptForRejectedReportsItIsToldOfTheirRepeats`, which failed before.
+`UndeliveredOutputTest.aReportStaysWhileAnEngineLacksItsRepeat` and `DropCopyTest.beforeAReceiptForRejectedReportsItIsToldOfTheirRepeats` with the case after it, which failed before.
 
 ## Cost
 
-While an engine is away and another rejects, the reports since the oldest rejected one are kept for their day too. A firm that rejects more often than it gives receipts may have all its reports kept. A connection that has come to a repeat has one more entry in each report of deliveries.
+While an engine is away and another rejects, the reports since the oldest rejected one are kept for their day too. A firm that rejects something every 40 s has all its reports kept. A connection that has come to a repeat has one more entry in each report of deliveries.
+
+## Still open
+
+A report that is rejected only after every engine has given a receipt for it, and the archive has dropped it, cannot be repeated. Each engine that comes to the repeat on a new connection is then refused until its number is set by hand, although it may have the report.
+Mending that takes a repeat that holds the report itself, which the core no longer has (`UndeliveredOutputTest.evenIfItIsRejectedOnlyAfterItWasThinned`).

@@ -60,11 +60,11 @@ public final class DeliveryReport {
     }
 
     /**
-     * Says that a connection of this engine logged on at one number of its stream, and was last heard once the stream had reached
+     * Says that a connection of this engine logged on at one number of its stream, and was still open when the stream had reached
      * another. Two such spans that overlap show two engines under one name. Both numbers are negated, which makes the run an empty one.
      */
-    public void addVisit(int key, int engine, long logon, long heardAfter) {
-        add(key, engine, -logon, -heardAfter);
+    public void addVisit(int key, int engine, long logon, long openAt) {
+        add(key, engine, -logon, -openAt);
     }
 
     /** Says that this engine lacked this number when it logged on. If its name has given a receipt for that, there are two. */

@@ -35,9 +35,9 @@ final class Engines {
         final int id;
         long from;
         long through;
-        // Of its connection that was heard last: the number of its Logon, and how far the stream had then come.
+        // Of its connection that was open last: the number of its Logon, and how far the stream had then come.
         long logon;
-        long heardAfter;
+        long openAt;
         // Of the repeats that it has come to.
         long oldestOriginal = Long.MAX_VALUE;
         long newestRepeat;
@@ -52,12 +52,12 @@ final class Engines {
             this.id = id;
         }
 
-        /** Returns whether another connection under this name was alive at the same time. */
-        boolean onVisit(long visitsLogon, long visitHeardAfter) {
-            boolean overlaps = visitsLogon != logon && visitsLogon <= heardAfter && visitHeardAfter >= logon;
-            if (visitHeardAfter >= heardAfter) {
+        /** Returns whether another connection under this name was open at the same time. */
+        boolean onVisit(long visitsLogon, long visitOpenAt) {
+            boolean overlaps = visitsLogon != logon && visitsLogon <= openAt && visitOpenAt >= logon;
+            if (visitOpenAt >= openAt) {
                 logon = visitsLogon;
-                heardAfter = visitHeardAfter;
+                openAt = visitOpenAt;
             }
             return overlaps;
         }

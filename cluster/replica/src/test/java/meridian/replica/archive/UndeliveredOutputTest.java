@@ -204,7 +204,7 @@ class UndeliveredOutputTest {
         venue.expectMessages(CLEARING, FIRM, 11, 20);
     }
 
-    /** Each connection logged on at one number, and was last heard when it had been sent another. */
+    /** Each connection logged on at one number, and was still open when the stream had reached another. */
     @ParameterizedTest
     @CsvSource({"1, 4, 2, 10", "2, 4, 1, 10", "3, 3, 1, 10"})
     void orThatWasConnectedBesideItsPrimaryUnderOneName(long logon, long heard, long primarysLogon, long primaryHeard) {
@@ -284,6 +284,21 @@ class UndeliveredOutputTest {
 
         assertThat(venue.read(CLEARING, FIRM, 1, 1).oldestRetained).isEqualTo(oldestKept);
         venue.expectMessages(CLEARING, FIRM, oldestKept, 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F22: a repeat holds only its report's number", withExceptions = AssertionError.class)
+    void evenIfItIsRejectedOnlyAfterItWasThinned() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(CLEARING, FIRM, 6);
+        venue.client.onDelivered(CLEARING, FIRM, PRIMARY, 1, 6);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 1, 6);
+        overfill();
+
+        venue.produce(CLEARING, FIRM, 1);
+        venue.client.onDelivered(CLEARING, FIRM, STANDBY, 3, -7);
+
+        venue.expectMessages(CLEARING, FIRM, 3, 3);
     }
 
     /** This is also all that one engine says as it reads on. */
@@ -571,6 +586,26 @@ class UndeliveredOutputTest {
                 } while (!replay.hasRoom());
             }
         }
+    }
+
+    /** Upkeep makes no room while the disk has its reserve. */
+    @Test
+    void butItDoesNotWaitWhileASmallReserveIsFree() {
+        venue = new SimulatedArchives(new ClusterLayout(directory).set(Setting.OUTPUT_RESERVE_MB, 20));
+        venue.kill(0);
+        venue.kill(1);
+        venue.head = 800;
+        venue.start(0);
+        venue.produce(FEED, BUSY, 10);
+        venue.cut();
+        venue.snapshotters[0].writer.close();
+        leaveFree(21 << 20);
+
+        ArchiveWriter replay = venue.snapshotters[0].archive.writerAfter(0, SimulatedArchives::stampAt);
+        replay.cut(800);
+        venue.runMillis(5_000);
+
+        assertThat(replay.hasRoom()).isTrue();
     }
 
     /** History goes on its word, and a power cut would undo a rename that was not forced. */

@@ -176,9 +176,6 @@ final class FixSession extends ClientConnection {
             return;
         }
         tested = false;
-        if (loggedIn()) {
-            reports.onHeard();
-        }
         long number = message.integer(Tag.MSG_SEQ_NUM);
         if (mayStartAgain && number <= lastReceived) {
             mayStartAgain = false;

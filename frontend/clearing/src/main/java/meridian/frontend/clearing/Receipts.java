@@ -9,7 +9,7 @@ import meridian.delivery.DeliveryReport;
 final class Receipts {
     private static final long NONE = Long.MAX_VALUE;
 
-    private record Question(String id, long from, long through, long reports, boolean owesNothing, long newestRepeat) {}
+    private record Question(String id, long from, long through, long reports, boolean owesNothing) {}
 
     private final boolean endAtReports;
 
@@ -31,9 +31,10 @@ final class Receipts {
     /** The oldest that is not repeated any more. */
     private long oldestRefused = NONE;
 
-    // Of the repeats that this connection has come to, whoever they were for.
+    // Of the repeats that this connection has come to or asked for, whoever they were for.
     private long oldestOriginal = NONE;
     private long newestRepeat;
+    private boolean hasNewRepeats;
 
     /** @param endAtReports for a client whose program is told only the numbers of reports, and starts again from the one after */
     Receipts(boolean endAtReports) {
@@ -60,7 +61,19 @@ final class Receipts {
         reports++;
     }
 
-    void onRepeatPassed(long number, long original) {
+    boolean hasNewRepeats() {
+        return hasNewRepeats;
+    }
+
+    void reportRepeats(DeliveryReport delivered, int sessionId, int engine) {
+        hasNewRepeats = false;
+        if (newestRepeat != 0) {
+            delivered.addRepeats(sessionId, engine, oldestOriginal, newestRepeat);
+        }
+    }
+
+    void onRepeat(long number, long original) {
+        hasNewRepeats |= original < oldestOriginal || number > newestRepeat;
         oldestOriginal = Math.min(oldestOriginal, original);
         newestRepeat = Math.max(newestRepeat, number);
     }
@@ -87,7 +100,7 @@ final class Receipts {
      */
     String ask(boolean owesNothing) {
         long through = endAtReports ? Math.min(sentThrough, lastReport) : sentThrough;
-        asked = new Question("RECEIVED-" + ++questions, sentFrom, through, reports, owesNothing, newestRepeat);
+        asked = new Question("RECEIVED-" + ++questions, sentFrom, through, reports, owesNothing);
         return asked.id();
     }
 
@@ -101,9 +114,7 @@ final class Receipts {
 
     void report(DeliveryReport delivered, int sessionId, int engine) {
         if (answered != null) {
-            if (answered.newestRepeat() != 0) {
-                delivered.addRepeats(sessionId, engine, oldestOriginal, answered.newestRepeat());
-            }
+            reportRepeats(delivered, sessionId, engine);
             long firstLacking = Math.min(oldestRejected, oldestRefused);
             delivered.add(sessionId, engine, answered.from(), Math.min(answered.through(), firstLacking - 1));
         }

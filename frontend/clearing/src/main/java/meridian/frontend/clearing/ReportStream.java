@@ -72,10 +72,8 @@ final class ReportStream {
     /** The number that answered its Logon, or 0. */
     private long logonNumber;
 
-    /** Where the stream was when this connection was last served. After a pause, what waits in the socket is older than what comes then. */
+    /** Where the stream was when this connection was last served. After a pause, the stream moves before a close is read. */
     private long servedThrough;
-
-    private long heardAfter;
 
     /** The first number that the firm lacked when it logged on. */
     private long sentFrom;
@@ -172,10 +170,6 @@ final class ReportStream {
         }
     }
 
-    void onHeard() {
-        heardAfter = Math.max(heardAfter, Math.max(highestSent, servedThrough));
-    }
-
     void onHeartbeat(String testRequestId) {
         receipts.onHeartbeat(testRequestId);
         if (reset == Reset.FIRM_TESTED && testRequestId.equals(BEFORE_RESET)) {
@@ -206,7 +200,7 @@ final class ReportStream {
         clearing.onRejected(firm, msgSeqNum, hopeless);
         long original = hopeless ? 0 : rejections.onRejected(number);
         if (original != 0) {
-            firm.repeat(original);
+            repeat(original);
         }
         return original != 0;
     }
@@ -221,7 +215,21 @@ final class ReportStream {
         if (!rejections.hasRepeated(original) && rejections.onRejected(original) != 0) {
             receipts.onRejected(original, false);
             clearing.onRejected(firm, original - Era.of(original).base(), false);
-            firm.repeat(original);
+            repeat(original);
+        }
+    }
+
+    /** The firm may leave before the repeat has its number, which is at least the next. */
+    private void repeat(long original) {
+        firm.repeat(original);
+        receipts.onRepeat(firm.stream().lastNumber() + 1, original);
+        session.serveSoon();
+    }
+
+    /** The archives may have had a receipt for the report long ago, so this cannot wait for the next. */
+    private void reportNewRepeats() {
+        if (receipts.hasNewRepeats()) {
+            clearing.reportAtOnce(delivered -> receipts.reportRepeats(delivered, firm.sessionId, logon.engine()));
         }
     }
 
@@ -258,6 +266,7 @@ final class ReportStream {
             answerLogon(cursor.next());
         }
         int sent = started() ? sendSome(nowNanos) : 0;
+        reportNewRepeats();
         if (started() && session.isServed() && !firm.hasManyToRepeat()) {
             resentRejects.poll(nowNanos);
         }
@@ -283,7 +292,7 @@ final class ReportStream {
 
     private void reportVisit(DeliveryReport delivered) {
         if (logonNumber != 0) {
-            delivered.addVisit(firm.sessionId, logon.engine(), logonNumber, heardAfter);
+            delivered.addVisit(firm.sessionId, logon.engine(), logonNumber, Math.max(logonNumber, servedThrough));
         }
     }
 
@@ -301,6 +310,7 @@ final class ReportStream {
         }
         firm.connections.remove(this);
         clearing.reportAtOnce(this::reportVisit);
+        reportNewRepeats();
     }
 
     private void answerLogon(long number) {
@@ -320,7 +330,7 @@ final class ReportStream {
         }
         sentFrom = loggedOnInEarlierEra ? highestSent + 1 : highestSent;
         receipts.onLogon(sentFrom, highestSent);
-        logonNumber = heardAfter = number;
+        logonNumber = number;
         clearing.reportAtOnce(this::reportVisit);
         cursor.seek(highestSent + 1);
         long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
@@ -413,7 +423,7 @@ final class ReportStream {
             sendSessionMessage(number - era.base());
         } else if (reserved.token() < 0) {
             long original = -reserved.token();
-            receipts.onRepeatPassed(number, original);
+            receipts.onRepeat(number, original);
             if (logon.lifelong() || !rejections.needs(number, original, hasNotSent(original), number <= highestSent)) {
                 sendGapFill(number);
             } else if (!sendRepeat(number, original, nowNanos)) {

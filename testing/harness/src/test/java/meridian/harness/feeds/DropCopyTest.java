@@ -22,6 +22,8 @@ import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest extends DropCopyScene {
@@ -173,7 +175,7 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    void theArchiveIsToldHowLongEachConnectionWasHeardAndWhatItLacked() {
+    void theArchiveIsToldHowLongEachConnectionWasOpenAndWhatItLacked() {
         Firm standby = new Firm(FIRM, PASSWORD, logon -> {});
         standby.expect("3 A");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2));
@@ -181,8 +183,6 @@ class DropCopyTest extends DropCopyScene {
         assertThat(venue.visits).isEqualTo(Map.of(3L, 3L, 4L, 4L));
         assertThat(venue.lacked).containsExactly(2L);
 
-        standby.send(Fix.HEARTBEAT, body -> {});
-        venue.run(100);
         standby.link.close();
         venue.run(100);
 
@@ -247,6 +247,23 @@ class DropCopyTest extends DropCopyScene {
 
         assertThat(venue.delivered.get(FIRM).get(1)).isGreaterThan(5);
         assertThat(venue.repeatsAtReceipts).containsOnly(List.of(1L, 5L));
+    }
+
+    /** Its receipt for the report may have been passed on long ago. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andOfARejectionAtOnceThoughTheFirmLeaves(boolean takesTheRepeat) {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        firm.reject(2, 99);
+        if (takesTheRepeat) {
+            firm.expect("4 8 repeat 2-2");
+        } else {
+            firm.link.close();
+        }
+        venue.run(100);
+
+        assertThat(venue.repeats).containsExactly(2L, 4L);
     }
 
     @Test

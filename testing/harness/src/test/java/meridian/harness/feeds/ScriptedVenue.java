@@ -76,7 +76,7 @@ final class ScriptedVenue implements Clock, Network {
     final Map<Integer, List<Long>> delivered = new HashMap<>();
     /** By engine: the last such number, or 0 if it is only known to exist. */
     final Map<Integer, Long> deliveredToEngine = new HashMap<>();
-    /** By the number of a connection's Logon: the last that it had been sent when it was heard. */
+    /** By the number of a connection's Logon: where the stream was when it was last open. */
     final Map<Long, Long> visits = new HashMap<>();
     /** The oldest report that has a repeat, and the newest repeat, as they stood when each receipt came. */
     final List<List<Long>> repeatsAtReceipts = new ArrayList<>();
