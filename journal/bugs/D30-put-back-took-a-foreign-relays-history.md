@@ -22,12 +22,14 @@ That also refuses a history which began as the venue's. An origin is taken only 
 
 A power cut takes what the stream has not forced, which in a quiet venue could be all since the histories parted. They part at a new term, so a sequencer now forces its stream within a tenth of a second of each term's first block.
 
-If no sequencer has kept its stream, nothing but the origin, or not even that, is left to hold a relay against. The runbook now has the operator compare the relays with each other first.
+The sequencer's stream may be lost, or end before the histories part. So the relay must also have the last block of every other relay that answers (`Landmark`), and otherwise the operator has to say which is wrong, by stopping it.
 
 ## Test
 
-`WrongRelayTest.anotherClustersRecordsAreNotPutBack`, `norAreThoseOfAHistoryThatBeganAsOurs` and `theFirstBlockOfANewTermIsForcedToDisk`, which failed before. The tester's three reproductions now keep the deposit.
+`WrongRelayTest.anotherClustersRecordsAreNotPutBack`, `norAreThoseOfAHistoryThatBeganAsOurs`, `norThoseThatAnotherRelayContradicts` and `theFirstBlockOfANewTermIsForcedToDisk`, which failed before. The tester's three reproductions now keep the deposit.
 
 ## Cost
 
-Beside such a relay the sequencers still wait and ask for `put-back`. After the refusal the operator has to stop that relay and restart them. Each election costs each sequencer one more fsync, in the background.
+Beside such a relay the sequencers still wait and ask for `put-back`. After the refusal the operator has to stop that relay and restart them. A wrong relay that is behind also gets the command refused, and a silent one delays it by 3 s.
+A sequencer that was stopped in the middle of a fetch from a wrong relay ([D31](D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md)) refuses the sound one until its `stream/` has been moved aside, as the runbook says.
+Each election costs each sequencer one more fsync, in the background.

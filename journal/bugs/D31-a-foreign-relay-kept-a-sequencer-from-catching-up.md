@@ -30,3 +30,6 @@ A tester of the fix, on real processes, gave the relay a foreign stream that end
 
 If no block has come for 3 s and a keeper has contradicted the last one, the fetch now starts again without the keeper that sent that one. That may be the sound one, so all are tried again whenever the rest bring nothing for as long.
 `WrongRelayTest.norDoesItStayWhereThatRelaysStreamEnds` failed before.
+
+By reading, the first tester saw that foreign segments could reach `stream-archive/` during such a fetch, as if they were the venue's. Fetched blocks now release no history, and are dropped if the fetch has to skip.
+`StreamRefillTest.whatItFetchedOfAnotherHistoryIsNotArchivedAsOurs` failed before. The cost is a longer hole in that sequencer's archive when retention overtakes a sound fetch.

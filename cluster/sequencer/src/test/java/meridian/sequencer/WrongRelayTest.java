@@ -59,6 +59,31 @@ class WrongRelayTest {
         }
     }
 
+    /** No sequencer has anything left to hold it against. */
+    @Test
+    void norThoseThatAnotherRelayContradicts() throws Exception {
+        try (Cluster cluster = Cluster.withTwoRelays(directory);
+                LiveNode sound = LiveNode.embedded(cluster.file(), "relay-2")) {
+            Relay.start(sound);
+            cluster.trade(100);
+            cluster.await("the sound relay", () -> sound.admin().sequence() > 100);
+            List<String> members = cluster.names();
+            members.forEach(cluster::crash);
+            writeWrongHistory(cluster, null, WRONG_RECORDS);
+            try (LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1")) {
+                Relay.start(relay);
+                for (String member : members) {
+                    cluster.wipe(member);
+                    cluster.start(member);
+                }
+                cluster.await("it to ask", () -> cluster.whyNotReady(SURVIVOR).matches(".*put-back.*relay-1 holds.*"));
+
+                assertThatThrownBy(() -> cluster.post(SURVIVOR, "/admin/put-back", Map.of("reason", "status said so")))
+                        .hasMessageContaining("another history than relay-2");
+            }
+        }
+    }
+
     @Test
     void anEmptySequencerFetchesItsStreamFromThatRelayOnlyOnce() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {

@@ -1,6 +1,7 @@
 package meridian.sequencer.apply;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -31,15 +32,15 @@ public final class PutBack {
 
     private final Numbering numbering;
     private final Origin origin;
-    /** A block that the relay's history must have too, or it would replace records that were acknowledged. */
-    private final Optional<Block> committed;
+    private final List<Landmark> landmarks;
 
     private long firstDigest = Origin.UNKNOWN;
+    private Optional<Landmark> missed = Optional.empty();
     private boolean broken;
 
-    private PutBack(NumberingState start, Origin origin, Optional<Block> committed) {
+    private PutBack(NumberingState start, Origin origin, List<Landmark> landmarks) {
         this.origin = origin;
-        this.committed = committed;
+        this.landmarks = landmarks;
         numbering = new Numbering(start);
     }
 
@@ -69,11 +70,17 @@ public final class PutBack {
                     .orElse(members);
         }
         Origin origin = applier.exchange().origin();
-        Optional<Block> committed = applier.committedUpTo(finding.relaySequence());
+        List<Landmark> landmarks = new ArrayList<>(Landmark.ofRelaysBeside(relay, finding.relaySequence(), node));
+        applier.committedUpTo(finding.relaySequence())
+                .ifPresent(block -> landmarks.add(Landmark.of(node.config().name(), block)));
         for (NumberingState start : starts) {
-            PutBack attempt = new PutBack(start, origin, committed);
+            PutBack attempt = new PutBack(start, origin, landmarks);
             Optional<NumberingState> state = attempt.follow(node, relay, finding.relaySequence());
-            if (state.isPresent()) {
+            if (attempt.missed.isPresent()) {
+                throw new IOException(relay.name() + " holds another history than "
+                        + attempt.missed.get().holder()
+                        + ". Find out which is wrong, as the runbook for a lost quorum says");
+            } else if (state.isPresent()) {
                 origin.adoptIfUnknown(attempt.firstDigest);
                 return new Checkpoint(new Position(Math.max(1, best.term()), best.index() + 2), members, state.get());
             }
@@ -104,11 +111,12 @@ public final class PutBack {
     }
 
     private void onBlock(Block block) {
+        if (broken) {
+            return;
+        }
         firstDigest = block.firstSequence() == 1 ? block.digest() : firstDigest;
-        boolean contradicts = committed
-                .filter(own -> block.contains(own.firstSequence()) && block.digest() != own.digest())
-                .isPresent();
-        broken = broken || contradicts || origin.differsFrom(firstDigest) || !numbering.adopt(block);
+        missed = landmarks.stream().filter(mark -> mark.contradicts(block)).findFirst();
+        broken = missed.isPresent() || origin.differsFrom(firstDigest) || !numbering.adopt(block);
     }
 
     public static void awaitInstalled(Node node, CommittedLog raft, Checkpoint rebuilt) throws IOException {

@@ -27,6 +27,7 @@ final class StreamRefill implements AutoCloseable {
 
     private StreamReader reader;
     private InetSocketAddress lastSource;
+    private long fetchedAfter;
     private long progressNanos;
 
     StreamRefill(Node node, Network network, StreamLog log, NumberingState target) {
@@ -35,6 +36,7 @@ final class StreamRefill implements AutoCloseable {
         this.log = log;
         this.target = target;
         cutBack(log, target);
+        fetchedAfter = log.lastSequence();
     }
 
     static void cutBack(StreamLog log, NumberingState target) {
@@ -81,10 +83,19 @@ final class StreamRefill implements AutoCloseable {
     private void skipTo(long oldest) {
         close();
         if (oldest > target.sequence()) {
-            log.restartAfter(target.sequence(), target.digest());
+            goOnAfter(target.sequence(), target.digest());
         } else {
             readFrom(oldest);
         }
+    }
+
+    /** The files go to the archive as history, so first drops what has been fetched, for which nothing can vouch now. */
+    private void goOnAfter(long sequence, long digest) {
+        if (log.lastSequence() > fetchedAfter) {
+            log.truncateAfter(fetchedAfter);
+        }
+        log.restartAfter(sequence, digest);
+        fetchedAfter = sequence;
     }
 
     private void readFrom(long sequence) {
@@ -97,13 +108,13 @@ final class StreamRefill implements AutoCloseable {
 
     private void onBlock(Block block) {
         if (block.firstSequence() > log.lastSequence() + 1) {
-            log.restartAfter(block.firstSequence() - 1, block.previousDigest());
+            goOnAfter(block.firstSequence() - 1, block.previousDigest());
         }
         if (block.firstSequence() != log.lastSequence() + 1 || block.previousDigest() != log.lastDigest()) {
             startOver();
             return;
         }
-        log.append(block);
+        log.appendUnproven(block);
         lastSource = sources.get(reader.source());
         if (log.lastSequence() >= target.sequence()) {
             if (!isDone()) {
@@ -117,6 +128,7 @@ final class StreamRefill implements AutoCloseable {
         close();
         node.admin().event("damage", log.lastSequence(), "the stream files hold another history; fetching them again");
         log.restartAfter(0, Block.INITIAL_DIGEST);
+        fetchedAfter = 0;
     }
 
     @Override

@@ -18,6 +18,8 @@ import meridian.sequencer.rejoin.Report.Flag;
  * {@code journal/011}, the model in {@code docs/models/rejoin.pml}. Any thread may call.
  */
 public final class RejoinGuard {
+    private static final String THE_RELAYS = "the relays to say how far the stream went";
+
     private final BootMemory memory;
     private boolean mayResume = true;
     private boolean founding;
@@ -159,13 +161,17 @@ public final class RejoinGuard {
                     .max(Comparator.comparing(Report::last).thenComparing(Report::id, Comparator.reverseOrder()))
                     .map(Report::id)
                     .orElse(behind.get(0));
+            if (ids(reports, report -> report.is(Flag.RELAYS_UNCHECKED)).contains(toAsk)) {
+                waitingFor = THE_RELAYS; // It would refuse the command until it has heard them itself.
+                return false;
+            }
             waitingFor = "an operator: a relay holds records beyond the best log, which is that of sequencer " + toAsk
                     + ". `meridian put-back` on that one restores them";
             return false;
         }
         if (ids(reports, report -> report.last().equals(best) && !report.is(Flag.RELAYS_UNCHECKED))
                 .isEmpty()) {
-            waitingFor = "the relays to say how far the stream went";
+            waitingFor = THE_RELAYS;
             return false;
         }
         return true;

@@ -173,6 +173,19 @@ class RejoinGuardTest {
         }
     }
 
+    @Test
+    void putBackIsAskedForOnlyOnceTheOneToAskHasHeardTheRelays() {
+        RejoinGuard restarted = new RejoinGuard(false);
+        Report own = report(2, 4, 90, Report.Flag.RELAY_AHEAD);
+        Report third = report(3, 4, 90, Report.Flag.RELAY_AHEAD);
+
+        restarted.consider(own, List.of(report(1, 4, 90, Report.Flag.RELAYS_UNCHECKED), third));
+        assertThat(restarted.whyNotTrusted().orElseThrow()).contains("the relays to say");
+
+        restarted.consider(own, List.of(report(1, 4, 90, Report.Flag.RELAY_AHEAD), third));
+        assertThat(restarted.whyNotTrusted().orElseThrow()).contains("that of sequencer 1", "put-back");
+    }
+
     private Report report(int id, long term, long lastIndex, Report.Flag... flags) {
         Position last = lastIndex < 0 ? Position.NONE : new Position(4, lastIndex);
         return Report.decode(new Report(id, term, last, membership, Set.of(flags), 0, 0, 0, 0, lives).encode());

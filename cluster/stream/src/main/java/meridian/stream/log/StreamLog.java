@@ -106,6 +106,12 @@ public final class StreamLog implements AutoCloseable {
 
     /** The block must continue the log. Waits for the disk only if {@link #hasRoom} is false. */
     public void append(Block block) {
+        appendUnproven(block);
+        retainFrom = block.retainFrom();
+    }
+
+    /** The same for a block that may be of another history. It releases nothing, since the archive would take that for ours. */
+    public void appendUnproven(Block block) {
         if (block.firstSequence() != lastSequence() + 1 || block.previousDigest() != lastDigest) {
             throw new IllegalArgumentException(
                     "the block at " + block.firstSequence() + " does not continue a log ending at " + lastSequence());
@@ -115,7 +121,6 @@ public final class StreamLog implements AutoCloseable {
         }
         ring.add(block);
         lastDigest = block.digest();
-        retainFrom = block.retainFrom();
         if (ring.bytesFrom(unwrittenSlot) >= SharedDisk.BURST_BYTES) {
             scheduleWrite();
         }
