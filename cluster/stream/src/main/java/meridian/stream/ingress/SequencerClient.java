@@ -76,7 +76,10 @@ public final class SequencerClient implements Ingress {
                 : (INSTANCES.incrementAndGet() & 0x1F_FFFFL) << 32 | Integer.toUnsignedLong(node.incarnation());
     }
 
-    /** For one message, which is sequenced once however many processes of this node submit it under the same name. */
+    /**
+     * For one message, which is sequenced once however many processes of this node submit it under the same name. It has no say
+     * in who leads: it is always new, and would take a follower's quicker handshake for a leader that cannot be reached.
+     */
     static SequencerClient forMessage(Node node, Network network, long name) {
         return new SequencerClient(node, network, FOR_ONE_MESSAGE | name & (FOR_ONE_MESSAGE - 1), false);
     }
@@ -88,7 +91,7 @@ public final class SequencerClient implements Ingress {
         clock = node.clock();
         nodeId = node.config().id();
         frontEnd = node.config().isFrontEnd();
-        roles = patient ? 0 : IngressFrames.rolesOf(node.config());
+        roles = patient || (submitterInNode & FOR_ONE_MESSAGE) != 0 ? 0 : IngressFrames.rolesOf(node.config());
         long submitter = (long) nodeId << Batch.SUBMITTER_NODE_SHIFT | submitterInNode;
         outbox = patient ? Outbox.wide(submitter) : new Outbox(submitter);
         long nowNanos = clock.nanoTime();
