@@ -36,6 +36,9 @@ The same tester disabled two sound feeds because they had dropped one book, whic
 A third tester robbed it at a listing again. A book keeps three words, so beside a fourth feed the wrong one had only to keep quiet until its own was pushed out. The venue now asks only whether some book keeps the words of two others:
 `BrokenFeedTest.norByKeepingQuietBesideAFourth` and `norByNeverHavingSpokenBesideTwoThatHave`, which failed before.
 
+A fourth tester had a spare push out a sound feed's word instead. Once the operator disabled the spare, the book seemed to have two feeds, and the wrong one was soon alone. A book that has had three words now keeps three while there are
+enabled feeds to fill the place, the last perhaps with a word that is nobody's opinion: `BrokenFeedTest.norOnceSparesHaveComeAndGone`, which failed before. `ManyFeedsTest` compares the core with the model on six feeds.
+
 The last of two feeds is still believed after 3 s, since two [cannot protect the fund](K12-a-wild-price-was-believed.md) anyway. That count starts again if the sequence has stood still, or the feed has paused for longer than is its habit.
 
 A feed counts only once it has spoken. We tried to count the enabled sessions of the kind PriceFeed instead, and to let no feed be alone while there are three. That stops a wrong feed which is the first ever to speak.
@@ -67,6 +70,8 @@ The rules change in both versions, so the histories were recorded again, and sna
 
 The index is as late as the second quickest feed, where it used to follow the quickest. While the last of two waits to be believed, it stands still, where it used to go on for a step. After an outage it grows older until a second feed is back,
 so a short timeout can run out. An operator's price lasts only until two feeds have spoken. A feed that is retired must have its session disabled, or it still counts among a book's three.
+
+An enabled session that never speaks takes the place of a disabled feed. With one such, the last feed is believed 3 s later than without; with two, only when one of those is disabled too.
 
 Once one book has two feeds, no other feed is believed by itself anywhere. So a book with a single feed of its own then stands still and raises the alert until it has a second session, and so does one whose other feeds were disabled:
 `BrokenFeedTest.soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn`. That changed neither recorded history, but history in which such a feed was believed would replay differently.

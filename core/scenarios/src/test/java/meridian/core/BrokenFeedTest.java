@@ -312,7 +312,43 @@ class BrokenFeedTest {
         itDoesNotSetTheMarkOfANewListing(ALSO_SOUND);
     }
 
-    /** The cost of the two cases above, and the runbook's way round it. */
+    /** The sound feeds are silent meanwhile. Each spare speaks once, which pushes a sound word out, and is then disabled. */
+    @ParameterizedTest(name = "{0} of them")
+    @ValueSource(ints = {1, 2, 3})
+    void norOnceSparesHaveComeAndGone(int spares) throws IOException {
+        for (int feed = SOUND; feed <= BROKEN; feed++) {
+            price(feed, 100);
+        }
+        for (int spare = FOURTH; spare < FOURTH + spares; spare++) {
+            send.openSession(spare, SessionKind.PriceFeed, 0);
+            price(spare, 100);
+        }
+        for (int spare = FOURTH; spare < FOURTH + spares; spare++) {
+            send.disable(spare, Flag.Yes);
+        }
+
+        for (int second = 0; second < 10; second++) {
+            tickFor(10);
+            price(BROKEN, 50);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
+        itDoesNotSetTheMarkOfANewListing(ALSO_SOUND);
+    }
+
+    @Test
+    void aSpareThatNeverSpeaksDoesNotUndoTheOperatorsStep() {
+        send.openSession(FOURTH, SessionKind.PriceFeed, 0);
+        for (int feed = SOUND; feed <= BROKEN; feed++) {
+            price(feed, 100);
+        }
+        send.disable(BROKEN, Flag.Yes);
+        send.disable(ALSO_SOUND, Flag.Yes);
+
+        aSlowFeedFalls();
+    }
+
+    /** The cost of counting the others on any book, and the runbook's way round it. */
     @Test
     void soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn() {
         price(SOUND, 100);

@@ -153,7 +153,7 @@ public final class Members {
             cancels.ofSession(session, CancelReason.SessionDisabled);
             logOut();
             if (session.kind() == SessionKind.PriceFeed) {
-                feedPrices.forget(session.id());
+                feedPrices.forget(session.id(), sessions.firstEnabledFeeds(FeedPrices.PLACES));
             }
         }
         return null;

@@ -17,12 +17,12 @@ public final class FeedPrices extends DenseTable {
     /** Ticks come far more often, so a longer gap between records means that nothing could be sequenced. */
     public static final long STANDSTILL_NANOS = 1_000_000_000L;
 
+    public static final int PLACES = 3;
     public static final int NO_PLACE = -1;
 
     /** Without a limit, a venue that stalled every few seconds would never believe its last feed. */
     private static final int MOST_FRESH_STARTS = 3;
 
-    private static final int PLACES = 3;
     private static final Layout LAYOUT = new Layout("feedPrices", 16);
     private static final Column[] PRICE = each(place -> LAYOUT.unsigned("price" + place, Layout.AMOUNT_BITS));
     private static final Column[] SESSION = each(place -> LAYOUT.unsigned("sessionId" + place, Layout.ID_BITS));
@@ -131,13 +131,29 @@ public final class FeedPrices extends DenseTable {
         return get(id, SESSION[place]) == 0 ? NO_PLACE : place;
     }
 
-    /** The operator's word that this feed is gone. */
-    public void forget(int session) {
+    /**
+     * The operator's word that this feed is gone. Its word may have pushed out that of a feed which is not, and nothing says whose.
+     * So a book that had three keeps three for as long as there are enabled feeds to fill the place.
+     *
+     * @param enabledFeeds by ascending ID; the first three are enough
+     */
+    public void forget(int session, int[] enabledFeeds) {
         for (int id = 1; id <= highestRow(); id++) {
             for (int place = 0; place < PLACES && exists(id); place++) {
                 if (get(id, SESSION[place]) == session) {
                     remove(id, place);
+                    holdThirdPlace(id, enabledFeeds);
                 }
+            }
+        }
+    }
+
+    /** With a word that is discredited, and so is nobody's opinion. */
+    private void holdThirdPlace(int id, int[] enabledFeeds) {
+        for (int feed : enabledFeeds) {
+            if (other(id, feed, 1) != NO_PLACE) {
+                put(id, PLACES - 1, feed, 0, 0, 0);
+                return;
             }
         }
     }

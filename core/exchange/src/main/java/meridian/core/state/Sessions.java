@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import java.util.stream.IntStream;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Store;
 import meridian.protocol.sbe.SessionKind;
@@ -13,6 +14,14 @@ public final class Sessions extends DenseTable {
 
     Sessions(Store store) {
         super(store, Session.LAYOUT);
+    }
+
+    /** It may look at every session, so it is only for an operator's request. */
+    public int[] firstEnabledFeeds(int most) {
+        return IntStream.rangeClosed(1, highestRow())
+                .filter(id -> asked.find(id) && asked.kind() == SessionKind.PriceFeed && !asked.isDisabled())
+                .limit(most)
+                .toArray();
     }
 
     public boolean isClearing(int id) {

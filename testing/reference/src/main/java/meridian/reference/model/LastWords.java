@@ -3,10 +3,12 @@ package meridian.reference.model;
 import static meridian.reference.model.Numbers.SECOND;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import meridian.protocol.sbe.SessionKind;
 
 /** Section 7's last words on one instrument, and the count of how long a feed has spoken alone. */
 final class LastWords {
@@ -47,7 +49,21 @@ final class LastWords {
         if (words.removeIf(word -> word.sender == feed)) {
             venue.count(Case.WORD_FORGOTTEN);
             countNanos = 0;
+            if (words.size() == 2) {
+                giveTheThirdPlaceAway();
+            }
         }
+    }
+
+    private void giveTheThirdPlaceAway() {
+        venue.sessions.values().stream()
+                .filter(session -> session.kind == SessionKind.PriceFeed && !session.disabled)
+                .filter(session -> words.stream().noneMatch(word -> word.sender == session))
+                .min(Comparator.comparingInt(session -> session.id))
+                .ifPresent(session -> {
+                    words.add(new Word(session, 0, 0, 0));
+                    discredited.add(session);
+                });
     }
 
     boolean hasTwoBesides(Session feed) {
