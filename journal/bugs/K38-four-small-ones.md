@@ -44,4 +44,5 @@ An action waits for its note to be sequenced, or else for up to 1.2 s more, and 
 ## Still open
 
 Once a node has been asked for 1,024 actions in one outage, refused ones included, it refuses any that it has had 16 times in the same words from the same operator, and after 2,048 it refuses all (`ActionCopiesTest.aCommandThatWasTriedOverAndOverIsStillTaken`).
-No record is lost, but the operator has to give another `--reason` or make room by hand, as the runbook for a lost quorum says.
+No record is lost, but the operator has to reword the command or make room by hand, as the runbook for a lost quorum says.
+Each waiting note is also offered every second to each keeper that is dead or full, so a backlog of a thousand has swamped its node for minutes (`ActionCopiesTest.aKeeperThatRefusesIsNotOfferedTheWholeBacklogInEachRound`).

@@ -85,9 +85,10 @@ public final class ActionCopies {
         Note note = recorder.record(operator, action);
         await(note.sequenced(), SEQUENCE_PATIENCE_MILLIS);
         if (!note.sequenced().isDone() && !copy(note)) {
-            throw new OperatorException("nothing was done, since no other machine could be given the record of it."
-                    + " Start a sequencer, relay or replica on one, or mend the way there. If this command was tried very often,"
-                    + " give another --reason, or make room in that node's action-copies/");
+            throw new OperatorException(
+                    "nothing was done, since no other machine could be given the record of it."
+                            + " Start a sequencer, relay or replica on one, or mend the way there. If this command was tried very often,"
+                            + " give it as another operator or with another --reason if it takes one, or make room in that node's action-copies/");
         }
     }
 

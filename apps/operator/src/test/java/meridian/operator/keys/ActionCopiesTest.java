@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -200,6 +201,27 @@ class ActionCopiesTest {
 
         assertThat(drains).hasValue(2);
         assertThat(filesIn(relay, "action-copies")).containsAll(kept);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K38: each note is tried again by itself", withExceptions = AssertionError.class)
+    void aKeeperThatRefusesIsNotOfferedTheWholeBacklogInEachRound() throws IOException {
+        relay = start("relay-1");
+        List<String> offers = new CopyOnWriteArrayList<>();
+        try (LiveNode full = LiveNode.embedded(cluster, "gateway-1")) {
+            full.admin().peerAction("keep-action", (owner, parameters) -> {
+                offers.add(parameters.get("note"));
+                throw new IOException("no room");
+            });
+            for (int action = 0; action < 4; action++) {
+                drain();
+            }
+            offers.clear();
+
+            KeyedVenue.await("some rounds", () -> offers.size() >= 12);
+        }
+
+        assertThat(List.copyOf(offers).subList(8, 12).stream().distinct()).hasSize(1);
     }
 
     private List<String> fillWithRepeatsOfADrain(int count) throws IOException {
