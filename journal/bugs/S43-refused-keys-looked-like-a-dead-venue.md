@@ -14,7 +14,7 @@ Every failure to get a status counted as silence, and silence as not leading.
 
 ## Fix
 
-A node whose handshake was turned down, by either side, is shown as `unknown`, with a pointer to the runbook for keys. A command that finds no leader says which sequencers it has not heard, and why.
+A node whose handshake was turned down, by either side, is shown as `unknown`, with a pointer to the runbook for keys. A command that finds no leader says which sequencers it has not heard, and why. `hashes` and `readdress` name the keys too.
 Every check of safety still counts such a node as silent.
 
 ## Test

@@ -34,7 +34,8 @@ class OutdatedKeysTest {
                         .replace(directory.toString(), mine.getParent().toString()));
         KeyMaker.makeMissing(ClusterFile.read(mine), List.of(AdminClient.operatorName()));
 
-        try (LiveNode running = LiveNode.embedded(ClusterFile.read(theirs), "sequencer-1")) {
+        try (LiveNode running = LiveNode.embedded(ClusterFile.read(theirs), "sequencer-1");
+                LiveNode replica = LiveNode.embedded(ClusterFile.read(theirs), "matching-1")) {
             String name = running.config().name();
             // A first handshake can take longer than a status waits.
             assertThatThrownBy(() -> new Cluster(ClusterFile.read(mine)).awaitLeader(Duration.ofSeconds(10)))
@@ -45,6 +46,9 @@ class OutdatedKeysTest {
             assertThat(status.output())
                     .containsPattern(name + " +unknown .*keys.md")
                     .containsPattern("sequencer-2 +down ");
+            assertThat(Shell.on(mine, "hashes").output())
+                    .containsPattern(replica.config().name() + ": .*keys.md");
+            assertThat(Shell.on(mine, "readdress").output()).containsPattern(name + " .*keys.md");
         }
     }
 
@@ -61,6 +65,7 @@ class OutdatedKeysTest {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 3)
                 .nodes(NodeRole.RELAY, 1)
+                .nodes(NodeRole.MATCHING, 1)
                 .withKeys()
                 .build();
         KeyMaker.makeMissing(cluster, List.of(AdminClient.operatorName()));

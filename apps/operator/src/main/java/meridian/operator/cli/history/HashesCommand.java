@@ -43,7 +43,8 @@ public final class HashesCommand extends ClusterCommand {
         List<NodeConfig> replicas = cluster.config().replicas();
         List<NodeStatus> statuses = cluster.statuses(replicas);
         if (at == null && statuses.stream().noneMatch(NodeStatus::ready)) {
-            out().println("Not known, since no replica is live.");
+            out().println("Not known, since no replica is live, of those that answer" + NodeStatus.troubles(statuses)
+                    + ".");
             return NOT_KNOWN;
         }
         long sequence = at != null ? at : newestCertifiedByAll(statuses);

@@ -35,7 +35,9 @@ public final class ReaddressCommand extends ClusterCommand {
                 // Silence does not tell a stopped node from a paused one, which would keep the old addresses.
                 if (!down.contains(status.name())) {
                     out().println(status.name()
-                            + " does not answer; repeat this when it does, or name it with --down.");
+                            + (status.keysRefused()
+                                    ? " " + status.whyNotReady().orElseThrow() + "."
+                                    : " does not answer; repeat this when it does, or name it with --down."));
                     refused++;
                 }
                 continue;
