@@ -13,9 +13,11 @@ import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.sequencer.numbering.Entry;
+import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.Committed;
 import meridian.sequencer.raft.CommittedLog;
+import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.log.StreamLog;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member has started again with a log to replay. The test plays Raft, and steps the applier. */
 class ReadinessTest implements CommittedLog {
@@ -88,6 +91,29 @@ class ReadinessTest implements CommittedLog {
         append(1);
 
         assertThat(isReadyAfterHearingOf(ENTRIES_AT_START - 1)).isTrue();
+    }
+
+    /** What it fetches may be another cluster's, and only the checkpoint's digest will show that. */
+    @Test
+    @ExpectedToFail(
+            value = "D34: it vouches for blocks that it has only fetched",
+            withExceptions = AssertionError.class)
+    void itHasNoVoteAtRelaysWhileItFetchesItsStream() throws IOException {
+        try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
+                Network network = other.newNetwork();
+                StreamLog lost = StreamLog.open(other)) {
+            CheckpointFile file = new CheckpointFile(other, lost);
+            var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0]);
+            file.save(new Checkpoint(entries.get(99), Membership.of(List.of(1, 2, 3)), state));
+            CheckpointExchange exchange = new CheckpointExchange(new Peers(other, network), file);
+            committedIndex = ENTRIES_AT_START - 1;
+
+            try (Applier fetching = new Applier(other, network, lost, this, file, exchange, new Fingerprints())) {
+                fetching.doWork(other.clock().nanoTime());
+
+                assertThat(fetching.voters()).isEmpty();
+            }
+        }
     }
 
     private void append(long term) {
