@@ -28,5 +28,6 @@ While an engine is away and another rejects, the reports since the oldest reject
 
 ## Still open
 
-A report that is rejected only after every engine has given a receipt for it, and the archive has dropped it, cannot be repeated. Each engine that comes to the repeat on a new connection is then refused until its number is set by hand, although it may have the report.
+A report that is rejected only after every engine has given a receipt for it, and the archive has dropped it, cannot be repeated, and each engine that comes to the repeat on a new connection is refused until its number is set by hand.
 Mending that takes a repeat that holds the report itself, which the core no longer has (`UndeliveredOutputTest.evenIfItIsRejectedOnlyAfterItWasThinned`).
+The library is refused in the same way if another engine's repeat after its last fill has expired, though it lacks nothing, since the stream counts a repeat as a report (`DropCopyTest.butTheLibraryWhichIsSentNoRepeatsDoes`).

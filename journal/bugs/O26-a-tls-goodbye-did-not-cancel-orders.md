@@ -16,6 +16,8 @@ Netty reports a close_notify as an event and leaves the channel open. Nothing li
 
 It ends the link, as the end of TCP does, after all that came before it has been delivered (`ChannelLink`).
 
+A close_notify cannot overtake the requests before it. Behind 30,000 that were over the rate limit, a tester's took up to 5.9 s to be read, and a resting order was filled meanwhile. An ordinary close of the socket took at most 1.3 s.
+
 ## Test
 
 `EmptyRecordsTest.theOneThatSaysGoodbyeEndsTheLinkAfterAllThatCameBefore`, which failed before.

@@ -124,6 +124,20 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
+    @ExpectedToFail(value = "F22: the stream counts a repeat as a report", withExceptions = AssertionError.class)
+    void butTheLibraryWhichIsSentNoRepeatsDoes() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.reject(1, 99);
+        firm.expect("4 8 repeat 1-1");
+        venue.trade(10, 11, 1, MID, 1);
+        venue.replicas.forEach(replica -> replica.oldestRetained = 5);
+        venue.restartFrontEnds();
+
+        assertThat(newsOfAClientWith(PASSWORD, 3)).containsExactly("a fill");
+    }
+
+    @Test
     void evenIfMoreExpiresMeanwhile() {
         logOnThreeTimesAndRetainFrom(4);
         venue.replicas.forEach(replica -> replica.replaySteps = 20);
