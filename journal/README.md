@@ -222,6 +222,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [D28](bugs/D28-venue-time-stood-still.md) Venue time stands still after the clocks have stepped back
+- [D34](bugs/D34-fetching-sequencers-vouch-for-a-foreign-stream.md) Sequencers that fetch their stream vouch for it before it is proved
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -241,6 +242,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [F21](bugs/F21-one-engines-receipts-spoke-for-another.md) One engine's receipts let the archive drop what another engine of the session lacked
+- [F22](bugs/F22-a-standbys-reject-locked-the-primary-out.md) A report that a standby had rejected locked the primary out
 - [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
 - [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
@@ -255,11 +257,10 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [L18](bugs/L18-the-benchmarks-processes-disagreed-about-the-time.md) The benchmark's processes disagreed about the time
 - [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
+- [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
-- [R28](bugs/R28-a-brief-full-disk-left-one-copy.md) A disk that was full for seconds left one copy of undelivered fills
-- [R29](bugs/R29-a-witness-replayed-another-clusters-relay.md) A witness replayed the stream of another cluster's relay
 - [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
 - [S37](bugs/S37-members-and-witness-ignored-drains.md) `members` and `witness` counted on nodes that had been drained
 - [S39](bugs/S39-changed-passwords-held-up-logins.md) After `change-password`, failovers were late and a stranger could hold up every login
@@ -288,6 +289,11 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [D25](bugs/D25-a-late-append-undid-a-change-of-members.md) A late copy of an append made a sequencer forget a change of members that its log still held
 - [D26](bugs/D26-an-override-dropped-a-silent-survivors-history.md) `override` ended history at nothing if the last sound sequencer was silent for half a second
 - [D27](bugs/D27-another-clusters-disk-won-an-election.md) One sequencer on another cluster's disk could overwrite two sound ones
+- [D29](bugs/D29-an-override-went-by-an-emptied-foreign-disk.md) `override` went by what a foreign disk had said before it was emptied
+- [D30](bugs/D30-put-back-took-a-foreign-relays-history.md) `put-back` took another history from a relay, over a sound log
+- [D31](bugs/D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) A foreign relay kept a sequencer from catching up
+- [D32](bugs/D32-each-sequencer-added-a-minute.md) After a long outage, each sequencer that started added a minute to venue time
+- [D33](bugs/D33-put-back-was-asked-for-too-soon.md) The sequencers asked for `put-back` a moment before it would be taken
 - [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
 - [F2](bugs/F2-fix-numbers-passed-2-to-the-31.md) A firm's FIX numbers passed 2^31, and a stock engine got no report ever again
 - [F4](bugs/F4-refused-logons-skipped-reports.md) Each refused Logon made QuickFIX for C++ skip one report
@@ -358,6 +364,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
 - [O23](bugs/O23-a-price-feed-was-throttled-after-an-outage.md) After an outage, a price feed's stale prices held up its fresh ones
 - [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
+- [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -396,7 +403,10 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [R25](bugs/R25-a-replicas-own-pause-passed-for-a-stall.md) A replica that woke from a pause could close its roles before it had heard from the witnesses
 - [R26](bugs/R26-a-last-state-was-deleted-on-a-peers-word.md) The last state was deleted on a peer's word
 - [R27](bugs/R27-a-wrong-witness-was-not-reported.md) A witness that had gone wrong was not reported
+- [R28](bugs/R28-a-brief-full-disk-left-one-copy.md) A disk that was full for seconds left one copy of undelivered fills
+- [R29](bugs/R29-a-witness-replayed-another-clusters-relay.md) A witness replayed the stream of another cluster's relay
 - [R30](bugs/R30-the-runbook-left-clients-waiting-for-gone.md) After the runbook had taken a dead snapshotter out, `gone` was never said
+- [R32](bugs/R32-a-sound-relay-followed-a-forked-one.md) A sound relay followed one whose history had parted from the venue's
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -429,3 +439,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S36](bugs/S36-a-failed-up-erased-what-was-confirmed.md) A first `up` that failed erased what had been confirmed meanwhile
 - [S38](bugs/S38-drain-forgot-members-outside-the-file.md) `drain` broke a quorum if a dead member was not in the cluster file
 - [S40](bugs/S40-replay-of-files-ignored-its-options.md) `replay --files` ignored `--outputs`, `--order` and `--diff`
+- [S41](bugs/S41-removing-a-node-that-was-no-witness.md) `witness --remove` said of any node that it was no longer a witness
+- [S42](bugs/S42-an-unfinished-drain-gave-no-reason.md) A drain that could not finish gave no reason
+- [S43](bugs/S43-refused-keys-looked-like-a-dead-venue.md) An operator whose keys were out of date was told that the venue was down
+- [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader
