@@ -1,6 +1,6 @@
 # S44: A drain of any node could depose a healthy leader
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -23,3 +23,8 @@ A client for one message announces no role, so it has no say in who leads.
 ## Cost
 
 A leader that only relays or sequencers cannot submit to keeps the lead, and their records of actions wait meanwhile.
+
+## Still open
+
+With the fix, the first case still had two such handovers in the one round of drains that it finished, on processors so full that traders waited up to 20 s.
+The cause is not known: each claim still makes three handshakes at every node, which may starve the ordinary clients. No test shows it.
