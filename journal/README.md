@@ -239,6 +239,8 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
+- [D30](bugs/D30-put-back-took-a-foreign-relays-history.md) `put-back` took another history from a relay, over a sound log
+- [D31](bugs/D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) A foreign relay kept a sequencer from catching up
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [F21](bugs/F21-one-engines-receipts-spoke-for-another.md) One engine's receipts let the archive drop what another engine of the session lacked
@@ -258,12 +260,16 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
 - [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
+- [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
+- [R28](bugs/R28-a-brief-full-disk-left-one-copy.md) A disk that was full for seconds left one copy of undelivered fills
+- [R32](bugs/R32-a-sound-relay-followed-a-forked-one.md) A sound relay followed one whose history had parted from the venue's
 - [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
 - [S37](bugs/S37-members-and-witness-ignored-drains.md) `members` and `witness` counted on nodes that had been drained
 - [S39](bugs/S39-changed-passwords-held-up-logins.md) After `change-password`, failovers were late and a stranger could hold up every login
+- [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader
 
 ### Fixed
 
@@ -290,8 +296,6 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [D26](bugs/D26-an-override-dropped-a-silent-survivors-history.md) `override` ended history at nothing if the last sound sequencer was silent for half a second
 - [D27](bugs/D27-another-clusters-disk-won-an-election.md) One sequencer on another cluster's disk could overwrite two sound ones
 - [D29](bugs/D29-an-override-went-by-an-emptied-foreign-disk.md) `override` went by what a foreign disk had said before it was emptied
-- [D30](bugs/D30-put-back-took-a-foreign-relays-history.md) `put-back` took another history from a relay, over a sound log
-- [D31](bugs/D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) A foreign relay kept a sequencer from catching up
 - [D32](bugs/D32-each-sequencer-added-a-minute.md) After a long outage, each sequencer that started added a minute to venue time
 - [D33](bugs/D33-put-back-was-asked-for-too-soon.md) The sequencers asked for `put-back` a moment before it would be taken
 - [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
@@ -364,7 +368,6 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
 - [O23](bugs/O23-a-price-feed-was-throttled-after-an-outage.md) After an outage, a price feed's stale prices held up its fresh ones
 - [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
-- [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -403,10 +406,8 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [R25](bugs/R25-a-replicas-own-pause-passed-for-a-stall.md) A replica that woke from a pause could close its roles before it had heard from the witnesses
 - [R26](bugs/R26-a-last-state-was-deleted-on-a-peers-word.md) The last state was deleted on a peer's word
 - [R27](bugs/R27-a-wrong-witness-was-not-reported.md) A witness that had gone wrong was not reported
-- [R28](bugs/R28-a-brief-full-disk-left-one-copy.md) A disk that was full for seconds left one copy of undelivered fills
 - [R29](bugs/R29-a-witness-replayed-another-clusters-relay.md) A witness replayed the stream of another cluster's relay
 - [R30](bugs/R30-the-runbook-left-clients-waiting-for-gone.md) After the runbook had taken a dead snapshotter out, `gone` was never said
-- [R32](bugs/R32-a-sound-relay-followed-a-forked-one.md) A sound relay followed one whose history had parted from the venue's
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -442,4 +443,3 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S41](bugs/S41-removing-a-node-that-was-no-witness.md) `witness --remove` said of any node that it was no longer a witness
 - [S42](bugs/S42-an-unfinished-drain-gave-no-reason.md) A drain that could not finish gave no reason
 - [S43](bugs/S43-refused-keys-looked-like-a-dead-venue.md) An operator whose keys were out of date was told that the venue was down
-- [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader

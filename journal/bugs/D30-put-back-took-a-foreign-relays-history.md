@@ -1,6 +1,6 @@
 # D30: `put-back` took another history from a relay, over a sound log
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the fix for R29, on real processes.
 
@@ -33,3 +33,8 @@ The sequencer's stream may be lost, or end before the histories part. So the rel
 Beside such a relay the sequencers still wait and ask for `put-back`. After the refusal the operator has to stop that relay and restart them. A wrong relay that is behind also gets the command refused, and a silent one delays it by 3 s.
 A sequencer that was stopped in the middle of a fetch from a wrong relay ([D31](D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md)) refuses the sound one until its `stream/` has been moved aside, as the runbook says.
 Each election costs each sequencer one more fsync, in the background.
+
+## Still open
+
+`put-back` can still take another history from a relay, and so lose confirmed records, if nothing contradicts that relay. That needs the sequencer's own stream to be lost or to end before the histories part, and each other relay to be silent for 3 s or to have nothing later.
+So start every relay first, as the runbook says. This is known by reading, and no test shows it.

@@ -1,6 +1,6 @@
 # D31: A foreign relay kept a sequencer from catching up
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the fix for R29, on real processes.
 
@@ -33,3 +33,8 @@ If no block has come for 3 s and a keeper has contradicted the last one, the fet
 
 By reading, the first tester saw that foreign segments could reach `stream-archive/` during such a fetch, as if they were the venue's. Fetched blocks now release no history, and are dropped if the fetch has to skip.
 `StreamRefillTest.whatItFetchedOfAnotherHistoryIsNotArchivedAsOurs` failed before. The cost is a longer hole in that sequencer's archive when retention overtakes a sound fetch.
+
+## Still open
+
+A sequencer that is restarted while it fetches its stream from a relay with another history takes those files for its own until its log is replayed. It could archive them as the venue's history, and it refuses a sound `put-back` until its `stream/` has been moved aside.
+This is known by reading, and no test shows it.

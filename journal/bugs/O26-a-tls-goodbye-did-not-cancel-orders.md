@@ -1,6 +1,6 @@
 # O26: Under TLS an orderly close did not cancel a session's orders
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the clients, on real processes.
 
@@ -16,8 +16,6 @@ Netty reports a close_notify as an event and leaves the channel open. Nothing li
 
 It ends the link, as the end of TCP does, after all that came before it has been delivered (`ChannelLink`).
 
-A close_notify cannot overtake the requests before it. Behind 30,000 that were over the rate limit, a tester's took up to 5.9 s to be read, and a resting order was filled meanwhile. An ordinary close of the socket took at most 1.3 s.
-
 ## Test
 
 `EmptyRecordsTest.theOneThatSaysGoodbyeEndsTheLinkAfterAllThatCameBefore`, which failed before.
@@ -25,3 +23,7 @@ A close_notify cannot overtake the requests before it. Behind 30,000 that were o
 ## Cost
 
 A client cannot close its own half under TLS 1.3 and read on. It never could without TLS.
+
+## Still open
+
+Under TLS a close_notify cannot overtake the requests before it, so cancel-on-disconnect waits for those. Behind 30,000 that were over the rate limit it took up to 5.9 s, and a resting order was filled meanwhile, where an ordinary close of the socket took at most 1.3 s. No test shows it.

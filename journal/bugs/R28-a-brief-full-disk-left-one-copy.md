@@ -1,6 +1,6 @@
 # R28: A disk that was full for seconds left one copy of undelivered fills
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -26,7 +26,6 @@ The marks stay while the disk is short, or a disk that is too small would never 
 
 A replay after a full disk, if the other snapshotter lacks the output too. If what it makes does not all fit, the oldest is dropped again. A replay pauses for up to a second whenever it outruns the making of room.
 What is thinned while the core is behind is written once more when it has caught up. An older binary drops such a file only for room.
-While every snapshotter's disk is full at once, such output is still `gone`, and for good if the stream drops its records meanwhile.
 
 ## Review
 
@@ -42,3 +41,7 @@ A tester found that with a reserve under 64 MB it then waited for room that upke
 
 **Output that was thinned during a replay expired early,** since it was dated by the core's time, which then lay in the past. An engine that was heard of meanwhile was forgotten early for the same reason.
 Neither is now dated until the core has caught up. `UndeliveredOutputTest.whatIsThinnedDuringAReplayHasItsWholeDay` and `anEngineThatIsHeardOfDuringAReplayHasItsWholeDayToo` failed before.
+
+## Still open
+
+While every snapshotter's disk is full at once, the undelivered output that they drop for room is `gone`, and for good if the stream drops its records meanwhile. No test shows that loss.

@@ -1,6 +1,6 @@
 # R32: A sound relay followed one whose history had parted from the venue's
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the fix for R29, on real processes.
 
@@ -17,7 +17,7 @@ The fix for [R29](R29-a-witness-replayed-another-clusters-relay.md) let a relay 
 
 A relay listens only to relays that are vouched for, as replicas and tools already did. That replaces R29's separate rules for the head, for skipping and for the first block after a skip.
 
-A relay that runs on while records are given up stays vouched for, so the runbook has every relay stopped first. It now says so also of one that cannot be reached.
+The runbook for records that are lost for good has every relay stopped first. It now says so also of one that cannot be reached.
 
 ## Test
 
@@ -27,3 +27,7 @@ A relay that runs on while records are given up stays vouched for, so the runboo
 ## Cost
 
 Relays that have all restarted in an outage do not copy from each other until there is a quorum. One that is behind the sequencers' retention may then skip history which a neighbour still has.
+
+## Still open
+
+A relay that runs on while records are given up for good stays vouched for, so other relays and replicas can take the abandoned history from it. Stop every relay first, as the runbook says, and one that cannot be reached before it is connected again. No test shows it.

@@ -26,5 +26,5 @@ A leader that only relays or sequencers cannot submit to keeps the lead, and the
 
 ## Still open
 
-With the fix, the first case still had two such handovers in the one round of drains that it finished, on processors so full that traders waited up to 20 s.
+Under TLS on full processors, a `drain` of any node can still make a healthy leader hand over. With the fix that happened twice in the one round of drains that was finished, on processors so full that traders waited up to 20 s.
 The cause is not known: each claim still makes three handshakes at every node, which may starve the ordinary clients. No test shows it.
