@@ -37,4 +37,4 @@ Each election costs each sequencer one more fsync, in the background.
 ## Still open
 
 `put-back` can still take another history from a relay, and so lose confirmed records, if nothing contradicts that relay. That needs the sequencer's own stream to be lost or to end before the histories part, and each other relay to be silent for 3 s or to have nothing later.
-So start every relay first, as the runbook says. This is known by reading, and no test shows it.
+So start every relay first, as the runbook says: `WrongRelayTest.evenIfThatRelayIsDown`.

@@ -36,5 +36,5 @@ By reading, the first tester saw that foreign segments could reach `stream-archi
 
 ## Still open
 
-A sequencer that is restarted while it fetches its stream from a relay with another history takes those files for its own until its log is replayed. It could archive them as the venue's history, and it refuses a sound `put-back` until its `stream/` has been moved aside.
-This is known by reading, and no test shows it.
+A sequencer that is restarted while it fetches its stream from a relay with another history takes those files for its own until its log is replayed. It can archive them as the venue's history, and it refuses a sound `put-back` until its `stream/` has been moved aside.
+`StreamRefillTest.evenIfItIsRestartedMeanwhile` shows the archiving, and the refusal is known by reading.

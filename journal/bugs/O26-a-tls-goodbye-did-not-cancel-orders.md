@@ -26,4 +26,4 @@ A client cannot close its own half under TLS 1.3 and read on. It never could wit
 
 ## Still open
 
-Under TLS a close_notify cannot overtake the requests before it, so cancel-on-disconnect waits for those. Behind 30,000 that were over the rate limit it took up to 5.9 s, and a resting order was filled meanwhile, where an ordinary close of the socket took at most 1.3 s. No test shows it.
+Under TLS a close_notify cannot overtake the requests before it, so cancel-on-disconnect waits for those. Behind 30,000 that were over the rate limit it took up to 5.9 s, and a resting order was filled meanwhile, where an ordinary close of the socket took at most 1.3 s: `EmptyRecordsTest.aGoodbyeIsNoticedBehindRequestsThatMustWait`.

@@ -44,4 +44,4 @@ Neither is now dated until the core has caught up. `UndeliveredOutputTest.whatIs
 
 ## Still open
 
-While every snapshotter's disk is full at once, the undelivered output that they drop for room is `gone`, and for good if the stream drops its records meanwhile. No test shows that loss.
+While every snapshotter's disk is full at once, the undelivered output that they drop for room is `gone`, and for good if the stream drops its records meanwhile. `UndeliveredOutputTest.itIsNotGoneWhileEveryDiskIsFull` shows that its owner is told so.

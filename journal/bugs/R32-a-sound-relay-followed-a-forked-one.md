@@ -30,4 +30,4 @@ Relays that have all restarted in an outage do not copy from each other until th
 
 ## Still open
 
-A relay that runs on while records are given up for good stays vouched for, so other relays and replicas can take the abandoned history from it. Stop every relay first, as the runbook says, and one that cannot be reached before it is connected again. No test shows it.
+A relay that runs on while records are given up for good stays vouched for, so other relays and replicas can take the abandoned history from it. Stop every relay first, as the runbook says, and one that cannot be reached before it is connected again: `ForeignRelayTest.nobodyFollowsARelayThatRanOnWhileItsRecordsWereGivenUp`.

@@ -22,4 +22,6 @@ On rules that it lacks, in a snapshot or in the stream, any replica tries the ne
 
 ## Cost
 
-If both snapshotters go back in this way, the output in between is in neither archive.
+If both snapshotters go back in this way, the output in between is in neither archive, and a replay by the older binary cannot make it, since it meets the same rules.
+It is not lost. The gap counts in `archive_replayable_gaps`, so history is kept for it and clients are told to wait. Once either snapshotter runs the newer binary it replays the gap, and the other copies it
+(`ReplicaReturnTest.whatBothSnapshottersSkipInThatWayIsMadeAgainOnceOneHasTheRules`, in simulation). Until then that output cannot be had, and the stream grows.

@@ -23,6 +23,7 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay's disk has another history than the sequencers'. */
 @Timeout(180)
@@ -80,6 +81,33 @@ class WrongRelayTest {
 
                 assertThatThrownBy(() -> cluster.post(SURVIVOR, "/admin/put-back", Map.of("reason", "status said so")))
                         .hasMessageContaining("another history than relay-2");
+            }
+        }
+    }
+
+    /** Its disk holds the only copy of what was confirmed. */
+    @Test
+    @ExpectedToFail(value = "D30: a relay that is silent contradicts nothing", withExceptions = AssertionError.class)
+    void evenIfThatRelayIsDown() throws Exception {
+        try (Cluster cluster = Cluster.withTwoRelays(directory)) {
+            try (LiveNode sound = LiveNode.embedded(cluster.file(), "relay-2")) {
+                Relay.start(sound);
+                cluster.trade(100);
+                cluster.await("the sound relay", () -> sound.admin().sequence() > 100);
+            }
+            List<String> members = cluster.names();
+            members.forEach(cluster::crash);
+            writeWrongHistory(cluster, null, 5_000);
+            try (LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1")) {
+                Relay.start(relay);
+                for (String member : members) {
+                    cluster.wipe(member);
+                    cluster.start(member);
+                }
+                cluster.await("it to ask", () -> cluster.whyNotReady(SURVIVOR).matches(".*put-back.*relay-1 holds.*"));
+
+                assertThatThrownBy(() -> cluster.post(SURVIVOR, "/admin/put-back", Map.of("reason", "status said so")))
+                        .hasMessageContaining("relay-2");
             }
         }
     }

@@ -76,6 +76,37 @@ class ReplicaReturnTest {
         await("its archive to be whole", () -> older.admin().number("archived_after") < missed);
     }
 
+    @Test
+    void whatBothSnapshottersSkipInThatWayIsMadeAgainOnceOneHasTheRules() throws IOException {
+        open(1, Map.of(Setting.RETAIN_MESSAGES, Long.MAX_VALUE));
+        List<Machine> pair = venue.machines(node -> node.is(NodeRole.SNAPSHOTTER));
+        await("an archive", () -> pair.get(0).admin().number("archived") > 0);
+        pair.get(0).process().kill();
+        long missed = venue.oracle.sequence() + 10;
+        await("a later snapshot", () -> pair.get(1).admin().number("snapshot") > missed);
+        pair.get(1).process().kill();
+        Disks.wipe(pair.get(1).config().directory().resolve("output")); // As if it had yet to archive any of it.
+        for (Machine older : pair) {
+            older.lackRulesAt(missed);
+            older.start();
+        }
+        runFor(30_000);
+        simulation.awaitEveryNode();
+        assertThat(venue.trace.events()).contains("rebuild");
+        for (Machine older : pair) {
+            assertThat(older.admin().number("archived_after")).isGreaterThan(missed);
+            await("history to be kept for the gap", () -> older.admin().number("archive_replayable_gaps") > 0);
+        }
+
+        pair.get(0).process().kill();
+        pair.get(0).limitReplay(100_000); // In place of the lack of rules.
+        pair.get(0).start();
+
+        for (Machine each : pair) {
+            await("its archive to be whole", () -> each.admin().number("archived_after") < missed);
+        }
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void soDoesAWitnessThatStartsFromItsReserveLongBeforeTheSnapshotters(long seed) throws IOException {

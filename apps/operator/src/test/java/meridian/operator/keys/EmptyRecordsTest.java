@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** TLS records that carry no data cost a port's thread time, and no role ever hears of them. */
 @Timeout(60)
@@ -167,6 +169,49 @@ class EmptyRecordsTest {
         }
     }
 
+    /** A front end pauses a client that is over its rate limit, and cancels its orders once the link is ending. */
+    @Test
+    @ExpectedToFail(
+            value = "O26: a close_notify cannot overtake what came before it",
+            withExceptions = AssertionError.class)
+    void aGoodbyeIsNoticedBehindRequestsThatMustWait() throws Exception {
+        InetSocketAddress port = new InetSocketAddress("127.0.0.1", FreePorts.next());
+        var backlog = new ByteArrayOutputStream();
+        for (int i = 0; i < 30_000; i++) {
+            backlog.write(FRAME);
+        }
+        Pauser pauser = new Pauser();
+        try (Network network = new NettyNetwork(ClusterTls.forNode(cluster, "relay-1"));
+                Socket plain = new Socket()) {
+            network.listen(port, Wire.SOUP, pauser);
+            plain.setSendBufferSize(1 << 20); // So that it can all be sent although little is read.
+            plain.connect(port);
+            var sent = new FutureTask<>(() -> {
+                Socket secured = ClusterTls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
+                        .getSocketFactory()
+                        .createSocket(plain, port.getHostString(), port.getPort(), false);
+                secured.getOutputStream().write(FRAME);
+                pauser.hasPaused.await(); // Or all might be read together with the handshake's end.
+                backlog.writeTo(secured.getOutputStream());
+                secured.shutdownOutput();
+                return secured;
+            });
+            new Thread(sent).start();
+            while (!sent.isDone()) {
+                Thread.sleep(1);
+                network.poll(0);
+            }
+            sent.get();
+
+            for (int polls = 0; polls < 100 && !pauser.seesTheEnd(); polls++) {
+                Thread.sleep(20);
+                network.poll(0);
+            }
+
+            assertThat(pauser.seesTheEnd()).as("the link is ending").isTrue();
+        }
+    }
+
     private SSLSocket connect(InetSocketAddress port) throws IOException {
         return (SSLSocket) ClusterTls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
                 .getSocketFactory()
@@ -180,6 +225,28 @@ class EmptyRecordsTest {
         } catch (IOException reset) {
             return -1;
         }
+    }
+
+    private static final class Pauser implements LinkHandler {
+        private final CountDownLatch hasPaused = new CountDownLatch(1);
+        private Link paused;
+
+        boolean seesTheEnd() {
+            return paused.isEnding();
+        }
+
+        @Override
+        public void onOpen(Link link) {}
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+            paused = link;
+            link.pauseReading(true);
+            hasPaused.countDown();
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {}
     }
 
     private static final class Echo implements LinkHandler {

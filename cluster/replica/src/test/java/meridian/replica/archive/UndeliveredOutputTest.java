@@ -485,6 +485,20 @@ class UndeliveredOutputTest {
                 .isZero();
     }
 
+    @Test
+    @ExpectedToFail(value = "R28: what every snapshotter drops for room is gone", withExceptions = AssertionError.class)
+    void itIsNotGoneWhileEveryDiskIsFull() {
+        startWithUndeliveredOutput();
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+
+        leaveFree(0);
+
+        assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained)
+                .as("the number before which its owner is told that all is gone")
+                .isZero();
+        assertThat(venue.snapshotters[0].archive.files().needsHistoryAfter()).isZero();
+    }
+
     @ParameterizedTest(name = "{0} chunks")
     @ValueSource(ints = {2, 30})
     void aReplayOfOlderOutputPushesOutNothingNewer(int chunks) {

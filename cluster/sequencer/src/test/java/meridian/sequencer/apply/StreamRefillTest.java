@@ -3,6 +3,7 @@ package meridian.sequencer.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,7 @@ import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.stream.block.BlockBuilder;
+import meridian.stream.log.BlockRing;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
@@ -24,6 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class StreamRefillTest {
@@ -71,6 +74,56 @@ class StreamRefillTest {
                             || file.getParent().endsWith("unarchived")))
                     .allMatch(file -> file.getFileName().toString().contains(".aside-"));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "D31: a restart forgets which blocks were only fetched",
+            withExceptions = AssertionError.class)
+    void evenIfItIsRestartedMeanwhile(@TempDir Path directory) throws IOException {
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 3)
+                .set(Setting.SEGMENT_MB, 1)
+                .build();
+        Path archive = directory.resolve("stream-archive");
+        try (LiveNode empty = LiveNode.embedded(cluster, "sequencer-1");
+                LiveNode foreign = LiveNode.embedded(cluster, "sequencer-2");
+                LiveNode sound = LiveNode.embedded(cluster, "sequencer-3");
+                Network network = empty.newNetwork()) {
+            StreamLog foreignLog = StreamLog.open(foreign);
+            extend(foreignLog, FOREIGN_END, 0);
+            serve(foreign, foreignLog);
+            StreamLog soundLog = StreamLog.open(sound);
+            soundLog.restartAfter(SOUND_START, 7);
+            extend(soundLog, CHECKPOINT, 0);
+            var target = new NumberingState(CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0]);
+            try (StreamLog log = openWithNoBackground(empty, archive);
+                    StreamRefill refill = new StreamRefill(empty, network, log, target)) {
+                run(refill, network, log, () -> log.lastSequence() == FOREIGN_END);
+            }
+
+            serve(sound, soundLog);
+            try (StreamLog log = openWithNoBackground(empty, archive);
+                    StreamRefill refill = new StreamRefill(empty, network, log, target)) {
+                run(refill, network, log, refill::isDone);
+                log.upkeep(System.nanoTime() + RETENTION_NANOS);
+            }
+        }
+
+        try (Stream<Path> files = Files.list(archive)) {
+            assertThat(files).allMatch(file -> file.getFileName().toString().contains(".aside-"));
+        }
+    }
+
+    /** So that no file is on its way to the archive when the test looks there. */
+    private static StreamLog openWithNoBackground(LiveNode node, Path archive) {
+        return new StreamLog(
+                StreamLog.directoryIn(node.config().directory()),
+                StreamLog.segmentBytes(node),
+                0,
+                archive,
+                new BlockRing(ByteBuffer.allocateDirect(StreamLog.ringBytes(node))),
+                Runnable::run);
     }
 
     private static void run(StreamRefill refill, Network network, StreamLog log, BooleanSupplier done) {

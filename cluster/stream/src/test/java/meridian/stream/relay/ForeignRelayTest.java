@@ -9,6 +9,7 @@ import meridian.stream.StreamCluster;
 import meridian.stream.log.StreamLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sound nodes do not follow a relay whose disk has another history, are not blamed by it, and are not taken for one. */
 class ForeignRelayTest {
@@ -46,6 +47,41 @@ class ForeignRelayTest {
             expectRelayStaysAt(0, cluster);
             cluster.commit(1_000);
             cluster.awaitReplica();
+        }
+    }
+
+    /** The sound relay cannot reach the sequencers, so that their block does not come first by chance. */
+    @Test
+    @ExpectedToFail(value = "R32: a relay that runs on stays vouched for", withExceptions = AssertionError.class)
+    void nobodyFollowsARelayThatRanOnWhileItsRecordsWereGivenUp() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-1");
+            cluster.node("relay-1").isolate(true);
+            cluster.commit(4_000);
+            cluster.awaitRelay("relay-2");
+            cluster.awaitReplica();
+            String[] sequencers = {"sequencer-1", "sequencer-2", "sequencer-3"};
+            cluster.stop(sequencers);
+            for (String sequencer : sequencers) {
+                try (var node = LiveNode.embedded(cluster.node("relay-2").cluster(), sequencer);
+                        StreamLog log = StreamLog.open(node)) {
+                    log.truncateAfter(1_000);
+                    log.append(History.block(1_001, log.lastDigest(), 0, 1));
+                }
+                cluster.start(sequencer);
+            }
+
+            cluster.partFromSequencers("relay-1");
+
+            cluster.await(
+                    "relay-2 is either followed or found out",
+                    () -> cluster.number("relay-1", "sequence") > 1_000
+                            || cluster.number("relay-2", "stream_trusted") == 0
+                            || cluster.node("relay-2").haltReason().isDone());
+            assertThat(cluster.number("relay-1", "sequence"))
+                    .as("the sound relay's last record")
+                    .isEqualTo(1_000);
         }
     }
 
