@@ -71,7 +71,8 @@ The rules change in both versions, so the histories were recorded again, and sna
 The index is as late as the second quickest feed, where it used to follow the quickest. While the last of two waits to be believed, it stands still, where it used to go on for a step. After an outage it grows older until a second feed is back,
 so a short timeout can run out. An operator's price lasts only until two feeds have spoken. A feed that is retired must have its session disabled, or it still counts among a book's three.
 
-An enabled session that never speaks takes the place of a disabled feed. With one such, the last feed is believed 3 s later than without; with two, only when one of those is disabled too.
+An enabled session that never speaks takes the place of a disabled feed. So disabling one feed of three then leaves three, and the last of the other two is not believed until the operator disables one more.
+Once both others are disabled, with one such session the last feed is believed 3 s later than without; with two, only when one of those is disabled too.
 
 Once one book has two feeds, no other feed is believed by itself anywhere. So a book with a single feed of its own then stands still and raises the alert until it has a second session, and so does one whose other feeds were disabled:
 `BrokenFeedTest.soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn`. That changed neither recorded history, but history in which such a feed was believed would replay differently.
