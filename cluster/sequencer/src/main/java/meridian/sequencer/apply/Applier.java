@@ -285,7 +285,15 @@ public final class Applier implements Duty, Standing {
     /** Those of the committed log, not Raft's newest: relays never go back to an earlier list. */
     @Override
     public List<Integer> voters() {
-        return raft.isTrusted() ? membership.voters() : List.of();
+        return raft.isTrusted() && !mayHoldUnprovenBlocks() ? membership.voters() : List.of();
+    }
+
+    /** Only a checkpoint's digest proves fetched blocks. Files that end before ours may be left from a fetch. */
+    @Override
+    public boolean mayHoldUnprovenBlocks() {
+        return refill != null
+                || restore != null
+                || log.lastSequence() < file.newest().state().sequence();
     }
 
     @Override

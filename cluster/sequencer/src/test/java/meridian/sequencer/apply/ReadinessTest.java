@@ -12,6 +12,7 @@ import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.RecordKind;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.peer.Peers;
@@ -19,6 +20,7 @@ import meridian.sequencer.raft.Committed;
 import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
+import meridian.stream.block.BlockBuilder;
 import meridian.stream.log.StreamLog;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -95,9 +97,6 @@ class ReadinessTest implements CommittedLog {
 
     /** What it fetches may be another cluster's, and only the checkpoint's digest will show that. */
     @Test
-    @ExpectedToFail(
-            value = "D34: it vouches for blocks that it has only fetched",
-            withExceptions = AssertionError.class)
     void itHasNoVoteAtRelaysWhileItFetchesItsStream() throws IOException {
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
                 Network network = other.newNetwork();
@@ -112,6 +111,71 @@ class ReadinessTest implements CommittedLog {
                 fetching.doWork(other.clock().nanoTime());
 
                 assertThat(fetching.voters()).isEmpty();
+            }
+        }
+    }
+
+    /** Files that end before the checkpoint may be left from a fetch that a restart has cut short. */
+    @Test
+    void norWhileItsFilesEndBeforeItsCheckpoint() throws IOException {
+        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0]);
+        try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
+                Network network = other.newNetwork();
+                StreamLog lost = StreamLog.open(other)) {
+            CheckpointFile file = new CheckpointFile(other, lost);
+            file.save(new Checkpoint(entries.get(99), Membership.of(List.of(1, 2, 3)), state));
+            CheckpointExchange exchange = new CheckpointExchange(new Peers(other, network), file);
+
+            try (Applier started = new Applier(other, network, lost, this, file, exchange, new Fingerprints())) {
+                assertThat(started.voters()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void norWhileItFetchesUpToAnotherCheckpoint() throws IOException {
+        Membership members = Membership.of(List.of(1, 2, 3));
+        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0]);
+        try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
+                Network network = other.newNetwork();
+                StreamLog stream = StreamLog.open(other)) {
+            CheckpointFile file = new CheckpointFile(other, stream);
+            file.save(new Checkpoint(entries.get(0), members, Checkpoint.NONE.state()));
+            CheckpointExchange exchange = new CheckpointExchange(new Peers(other, network), file);
+
+            try (Applier behind = new Applier(other, network, stream, this, file, exchange, new Fingerprints())) {
+                assertThat(behind.voters()).containsExactly(1, 2, 3);
+
+                behind.carryOnFrom(new Checkpoint(entries.get(99), members, state));
+                behind.doWork(other.clock().nanoTime());
+
+                assertThat(behind.voters()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "D34: nothing on disk says that blocks were only fetched",
+            withExceptions = AssertionError.class)
+    void norAfterARestartWithFetchedBlocksBeyondItsCheckpoint() throws IOException {
+        var state = new NumberingState(1, 7, 0, 0, 0, 0, new long[0], new long[0]);
+        try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
+                Network network = other.newNetwork();
+                StreamLog foreign = StreamLog.open(other)) {
+            CheckpointFile file = new CheckpointFile(other, foreign);
+            file.save(new Checkpoint(entries.get(0), Membership.of(List.of(1, 2, 3)), state));
+            while (foreign.lastSequence() <= state.sequence()) {
+                BlockBuilder block = new BlockBuilder().begin(foreign.lastSequence() + 1, foreign.lastDigest());
+                block.add(RecordKind.SERVICE, 1, new UnsafeBuffer(new byte[8]), 0, 8);
+                foreign.appendUnproven(block.finish(1, 0));
+            }
+            CheckpointExchange exchange = new CheckpointExchange(new Peers(other, network), file);
+
+            try (Applier started = new Applier(other, network, foreign, this, file, exchange, new Fingerprints())) {
+                started.doWork(other.clock().nanoTime());
+
+                assertThat(started.voters()).isEmpty();
             }
         }
     }

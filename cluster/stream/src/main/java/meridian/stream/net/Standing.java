@@ -15,6 +15,11 @@ public interface Standing {
 
     boolean leads();
 
+    /** Of a sequencer: whether its stream may hold fetched blocks that nothing has proved yet. It then reports no voters. */
+    default boolean mayHoldUnprovenBlocks() {
+        return false;
+    }
+
     /** Of a relay: whether a majority of sequencers has vouched for its stream since its start. Its disk may be of another history. */
     default boolean isVouchedFor() {
         return false;

@@ -44,6 +44,7 @@ public final class StreamServer implements Duty {
     private final Block block = new Block();
     private boolean pacing;
     private long cutsSeen;
+    private boolean wasUnproven;
 
     /** For a sequencer. */
     public StreamServer(Node node, Network network, StreamLog log, Standing standing) {
@@ -77,11 +78,14 @@ public final class StreamServer implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        if (cutsSeen != log.cuts()) {
+        boolean unproven = standing.mayHoldUnprovenBlocks();
+        if (cutsSeen != log.cuts() || (unproven && !wasUnproven)) {
             // A relay keeps our word on a block until a majority agrees, and must not hold us to one that we took back.
+            // Nor may it count later blocks by a vote that we have given up. A new link begins with our status.
             cutsSeen = log.cuts();
             List.copyOf(subscribers).forEach(Subscriber::close);
         }
+        wasUnproven = unproven;
         long pace = standing.leads() ? historyBytesPerSecond / 2 : historyBytesPerSecond;
         int work = 0;
         pacing = false;
