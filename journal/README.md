@@ -222,7 +222,6 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [D28](bugs/D28-venue-time-stood-still.md) Venue time stands still after the clocks have stepped back
-- [D34](bugs/D34-fetching-sequencers-vouch-for-a-foreign-stream.md) Sequencers that fetch their stream vouch for it before it is proved
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -241,6 +240,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
 - [D30](bugs/D30-put-back-took-a-foreign-relays-history.md) `put-back` took another history from a relay, over a sound log
 - [D31](bugs/D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) A foreign relay kept a sequencer from catching up
+- [D34](bugs/D34-fetching-sequencers-vouch-for-a-foreign-stream.md) Sequencers that fetch their stream vouch for it before it is proved
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [F21](bugs/F21-one-engines-receipts-spoke-for-another.md) One engine's receipts let the archive drop what another engine of the session lacked
