@@ -10,6 +10,10 @@ Power cuts of the file system, changes of members and rolls in both directions, 
 
 At e0f8ffac a tester followed the runbooks for a full disk, undelivered output, overload, capacity, a negative fund, adding a front end, an upgrade and the way back, and a lost quorum. Only the first did not do what it says (R28, R30).
 
+At 2ed4b923 and 086b4ff5 two more followed the others, once each. One step lost a standby's reports (F21) and has been mended. They did not provoke every row of the tables for relays and front ends, nor restore a backup that was older than the stream.
+
+[An hour with faults](../203-an-hour-with-faults.md) ran at 20,000 requests a second.
+
 ## Still open
 
-There has been no run of over half an hour, none on separate machines and none under systemd, and the runbooks have not all been followed since the fixes. These are missing runs, so no test can fail for them.
+There has been no run on separate machines, none under systemd, none of `upgrade.toml`, and none long enough to show that memory levels off. These are missing runs, so no test can fail for them.

@@ -29,5 +29,5 @@ The relay would have to hold its last block against a majority, and tell replica
 
 ## Still open
 
-After every node has been killed, a replica that has files may begin to load only once the sequencers have elected a leader, so the two times add up. On full processors a risk replica once took 33 s to be ready, where 30 are promised; nothing was lost.
+After every node has been killed, a replica that has files may begin to load only once the sequencers have elected a leader, so the two times add up. On full processors a risk replica once took 33 s to be ready, where 30 are promised, and the venue has taken 20 s where the benchmark allows 15 or 16; nothing was lost.
 `StartInAnOutageTest.aReplicaNeedNotWaitForTheElectionToJudgeItsFiles` shows the wait.
