@@ -186,6 +186,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [199](199-the-promises-checked-a-third-time.md) The promises, checked a third time
 - [200](200-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes
 - [201](201-margin-feeds-and-foreign-disks.md) The promises, checked with margin, three feeds and foreign disks
+- [202](202-the-promises-checked-at-the-close.md) The promises, checked at the close
+- [203](203-an-hour-with-faults.md) An hour with faults
 
 ## Relays, retention and diagnosis
 

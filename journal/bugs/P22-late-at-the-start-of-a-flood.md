@@ -13,6 +13,8 @@ They were sequenced after 1,924 ms, and rejected after 2,029 ms. No answer was w
 
 Not proved. The session probably filled its long window of 1.25 s before its desk said `overloaded`, which that build did only by its measured capacity.
 
+It happened again in run 197, to 21 requests. [Journal 202](../202-the-promises-checked-at-the-close.md#what-was-learnt-about-the-lateness) points to cold code, and not to the collections of the risk replicas.
+
 ## Fix
 
 None was made for this run. Just afterwards, the review of [O7](O7-waits-had-no-bound.md) had desks say `overloaded` from the first shed order on again, which they still do if the sequencers are what holds them up. The same schedule then held, with a worst wait of 1.1 s.
