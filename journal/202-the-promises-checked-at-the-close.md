@@ -3,7 +3,7 @@
 **Problem.** [The last check](201-margin-feeds-and-foreign-disks.md#not-run) left fifteen schedules out, and three kinds of lateness unexplained. Fixes went on landing after it.
 Somebody who wrote none of them was to run what had been left, look for promises that the outsider only seemed to check, and hold the last code against [the promises](../docs/promises.md).
 
-**Outcome.** No client saw a wrong answer in any run, and nothing that had been confirmed was lost. Promises of time were broken in 16 runs of 42, and all of those bugs are open.
+**Outcome.** No client saw a wrong answer in any run, and nothing that had been confirmed was lost. Promises of time were broken in 16 of the first 42 runs, and all of those bugs are open.
 
 | Promise | What was seen | Bug |
 |---|---|---|
@@ -14,7 +14,7 @@ Somebody who wrote none of them was to run what had been left, look for promises
 | 41 | A front end without keys took 2.6 s to restart (run 193) | P20 |
 | 43 | At the start of a flood, sessions that keep their windows waited up to 2.11 s (run 197) | [P22](bugs/P22-late-at-the-start-of-a-flood.md) |
 
-The processors were full or nearly so in each of these, which explains much and excuses nothing. **No run with TLS kept every promise of time.** The like of those four runs held in the last check, with one more processor.
+The processors were full or nearly so in each of these, which explains much and excuses nothing. **None of those 42 that had TLS kept every promise of time,** though runs 225 and 228 later did, with more processors. The like of those four runs held in the last check, with one more processor.
 As the cluster was formed, the median process wrote its first line of log after 9 or 10 s there, and here after 13 to 16, so the machine is the likely difference. We did not run the old and the new code in turn, which would have shown it.
 
 ## What was learnt about the lateness
@@ -89,6 +89,26 @@ The runs had 9 of a machine's 32 processors, two or four of them for the clients
 | 222 | 13:36 | 700d11f | `power` | 68 to 99 | 132 | **Broken**: `late`, 861,345 times, after both cuts of every node's power. The outages took 20 and 23 s, and the second came before the first backlog was cleared, so the worst wait was 53 s (P5, D23). Nothing was lost |
 | 223 | 13:39 | 700d11f | `foreign-disks` | 83 to 96 | 86 | Held |
 | 224 | 13:42 | 700d11f | `damage` | 81 to 98 | 82 | Held |
+
+Five more ran at 700d11f, on a less busy machine. Run 225 repeats 221 to see what processors had to do with it, and does not undo that failure.
+
+| | Processors | Arguments of `testing/outsider/run` | Venue busy, % | Result |
+|---|---|---|---|---|
+| 225 | 16 | `wild seed=713 disks=ext4 tls=1 acts=3 rate=2000 firms_reject=1 funding_seconds=1` | 80 to 95 | Held |
+| 226 | 10 | `rounds seed=721 acts=30` | 72 to 95 | Held |
+| 227 | 10 | `rounds seed=722 acts=30 history=0 read_back_percent=0` | 55 to 93 | Held |
+| 228 | 10 | `rounds seed=723 acts=35 tls=1` | 79 to 99 | Held |
+| 229 | 10 | `rounds seed=724 acts=35` | 52 to 88 | Held |
+
+With run 219 that makes 145 rounds of random faults on the last code.
+
+## The other checks
+
+- **The first reproductions,** but for P1 to P6, ran at cdc5d8a with two processors each. Of 97, 86 said that their bug was gone. F11, F14 and S9 could not set their scenes, and said "gone" at 700d11f with eight processors.
+  The other eight said [what they did before](201-margin-feeds-and-foreign-disks.md#the-first-reproductions): O7, O10 and O14 are present, and R8, R10, R14, R15 and D17 have no scene.
+- **Chaos:** [97 of 100 schedules passed](../docs/faults.md#random-schedules).
+- **The simulation** passed 10,000 seeds at 700d11f. **The search for theft** found nothing in 100 million steps and 400 sieges at cdc5d8a, whose rules are the last.
+- **The README's two commands** worked in a fresh clone.
 
 ## Not run
 
