@@ -90,7 +90,7 @@ The runs had 9 of a machine's 32 processors, two or four of them for the clients
 | 223 | 13:39 | 700d11f | `foreign-disks` | 83 to 96 | 86 | Held |
 | 224 | 13:42 | 700d11f | `damage` | 81 to 98 | 82 | Held |
 
-Five more ran at 700d11f, on a less busy machine. Run 225 repeats 221 to see what processors had to do with it, and does not undo that failure.
+Six more ran at 700d11f, on a less busy machine. Run 225 repeats 221 to see what processors had to do with it, and does not undo that failure.
 
 | | Processors | Arguments of `testing/outsider/run` | Venue busy, % | Result |
 |---|---|---|---|---|
@@ -99,6 +99,7 @@ Five more ran at 700d11f, on a less busy machine. Run 225 repeats 221 to see wha
 | 227 | 10 | `rounds seed=722 acts=30 history=0 read_back_percent=0` | 55 to 93 | Held |
 | 228 | 10 | `rounds seed=723 acts=35 tls=1` | 79 to 99 | Held |
 | 229 | 10 | `rounds seed=724 acts=35` | 52 to 88 | Held |
+| 230 | 32, with nothing else running | `peak` | 61 to 83 | Held. The worst wait was 0.3 s when the leader was killed, 1.2 s for a front end, and 4.4 s through an outage of 3 s |
 
 With run 219 that makes 145 rounds of random faults on the last code.
 
@@ -112,7 +113,7 @@ With run 219 that makes 145 rounds of random faults on the last code.
 
 ## Not run
 
-- These schedules were last run in an earlier check: `five`, `replica-links`, `front-end-links`, `split`, `outages`, `overload`, `upgrade`, `members`, `tools`, `last-copy`, `twins`, `full-disks`, `clients`, `hostile`, `fall`, `sweeps`, `wilder` and `peak`.
+- These schedules were last run in an earlier check: `five`, `replica-links`, `front-end-links`, `split`, `outages`, `overload`, `upgrade`, `members`, `tools`, `last-copy`, `twins`, `full-disks`, `clients`, `hostile`, `fall`, `sweeps` and `wilder`.
 - A run was not repeated on a later commit, unless the table says so. Only those from 219 on had the last code.
 - The outsider has no disk with an abandoned history of the same cluster, no foreign relay that is ahead, no second engine with its own receipts, no session's Reject, no fourth feed and no orderly close of TLS. So it does not reach most of the last fixes, and shows only that they broke nothing else.
 - It does not predict the funding index, the matching of perpetuals or the size of a liquidation. It does not time conflated levels, and it allows cancel-on-disconnect 5 s, which is the 3 s of promise 42 and the 2 s of any request. It has no colluding accounts, no delay on its links and no real older build.
