@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- What each message means is in docs/rules.md. Fields may be appended, never moved or retyped. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
-                   package="meridian.protocol.sbe" id="7" version="2" byteOrder="littleEndian">
+                   package="meridian.protocol.sbe" id="7" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -122,6 +122,12 @@
       <validValue name="VenueShortfall">40</validValue>
       <validValue name="CancelUnfinished">41</validValue>
       <validValue name="Overloaded">42</validValue>
+    </enum>
+    <enum name="TimelineCause" encodingType="uint8">
+      <validValue name="Founded">1</validValue>
+      <validValue name="ColdStart">2</validValue>
+      <validValue name="RecordsGivenUp">3</validValue>
+      <validValue name="Migrated">4</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -335,6 +341,12 @@
     <field name="gatewayIncarnation" id="2" type="int32"/>
     <field name="token" id="3" type="int64"/>
     <field name="passwordMark" id="4" type="int64"/>
+  </sbe:message>
+  <!-- The first record of a timeline, which only the sequencers can write. Its parent ends with the record before. -->
+  <sbe:message name="TimelineStarted" id="69" sinceVersion="3">
+    <field name="timelineId" id="1" type="int64"/>
+    <field name="parentId" id="2" type="int64"/>
+    <field name="cause" id="3" type="TimelineCause"/>
   </sbe:message>
 
   <!-- Responses. The client order ID is set on the one response that is a request's outcome, and is 0 on all others. -->
