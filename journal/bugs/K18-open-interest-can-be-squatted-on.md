@@ -1,6 +1,6 @@
 # K18: A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 
-Status: open.
+Status: fixed for a pair. That a hundred accounts can still do it is a stated limit.
 
 Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
 
@@ -22,14 +22,12 @@ Counting resting orders against the limit would close that way, and let anybody 
 No rule can end it. The limit must exist, and colluding accounts send the same records as strangers who happen to want those positions, so whatever lets strangers reach the limit lets them. A rule can only set how many accounts it takes, and
 the listing already does: `2 × maxOpenInterest / maxQuantity`. (A charge for holding positions on a full book could also make it dearer, but honest holders would pay that too, and it would refuse nobody.) No money moves, everybody can still close, and every request has its outcome in time.
 
+So `list-instrument` now sets a perpetual's `maxQuantity` to a fiftieth of the limit, unless it is told otherwise. It takes a hundred accounts, each opened by the operator, to fill such a book.
+
 ## Test
 
-`OpenInterestTest.othersCanStillOpenAPosition` is expected to fail.
+`ListingTermsTest.byDefaultItTakesFiftyLongsToFillTheOpenInterest` failed without the fix. `OpenInterestTest` shows that a pair then keeps nobody out, and that a hundred accounts do.
 
 ## Cost
 
-None.
-
-## Still open
-
-Two accounts with enough margin can fill a book's limit of open interest for the price of the fees, and others can then close positions there but open none. Listing it with a `maxQuantity` far below that limit makes this take many accounts: `OpenInterestTest.othersCanStillOpenAPosition`.
+A position in a book with all the defaults can be worth $1.25 million at the listing price, where it could be worth $62 million. An operator who wants more raises `--max-open-interest`. Books that are already listed keep their terms.

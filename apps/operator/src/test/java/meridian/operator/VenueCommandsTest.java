@@ -144,7 +144,7 @@ class VenueCommandsTest {
         openTrader(22);
         succeed("deposit 22 2100000 USD --reference margin");
         succeed(
-                "list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1 --tier-quantity 1000000 --index-timeout-ms 600000");
+                "list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1 --tier-quantity 1000000 --max-quantity 200000 --index-timeout-ms 600000");
         succeed("order sell 200000 SOL-PERP 100 --session 10");
         succeed("order buy 200000 SOL-PERP 100 --session 22");
 

@@ -16,6 +16,20 @@ class DecimalsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"2.5", "2.500", "2.500000000000000000000000", "02.5", "+2.5", " 2.5", "2.5\r"})
+    void aNumberMeansTheSameHoweverItIsPadded(String text) {
+        assertThat(Decimals.parse(text, 1)).isEqualTo(25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2,500", "2,500.00", "2.500,00", "2 500", "2.500.000"})
+    void separatorsAreNotGuessedAt(String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Decimals.parse(text, 6))
+                .withMessageContaining("separators");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"0.001", "100000000000000000", "1,5", ""})
     void nothingIsRoundedOrWrapped(String text) {
         assertThatIllegalArgumentException().isThrownBy(() -> Decimals.parse(text, 2));

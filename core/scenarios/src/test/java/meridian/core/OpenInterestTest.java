@@ -6,35 +6,53 @@ import static org.assertj.core.api.Assertions.assertThat;
 import meridian.core.fixture.Crowd;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenInterestTest {
     private static final int BOOK = 1;
     private static final long LIMIT = 1_000_000;
+    private static final int PAIRS = 50;
+    private static final long LARGEST = LIMIT / PAIRS;
 
     private final Crowd venue = new Crowd(0);
 
     @BeforeEach
-    void aHedgedPairFillsTheLimit() {
-        venue.send.listing(BOOK, InstrumentKind.Perpetual, 0, PRICE).maxOpenInterest(LIMIT);
+    void listWithTheCommandLinesDefault() {
+        venue.send
+                .listing(BOOK, InstrumentKind.Perpetual, 0, PRICE)
+                .maxOpenInterest(LIMIT)
+                .maxQuantity(LARGEST);
         venue.send.request(Sender.OPERATOR);
-        venue.trade(venue.open(1, LIMIT * PRICE), venue.open(2, LIMIT * PRICE), BOOK, LIMIT, PRICE);
     }
 
     @Test
-    void theLimitCanBeReached() {
-        assertThat(venue.core.positionSize(1, BOOK)).isEqualTo(LIMIT);
+    void theLimitIsReachedOnlyByAHundredAccounts() {
+        for (int pair = 1; pair <= PAIRS; pair++) {
+            venue.trade(openRich(2 * pair), openRich(2 * pair + 1), BOOK, LARGEST, PRICE);
+            assertThat(venue.core.positionSize(2 * pair, BOOK)).isEqualTo(LARGEST);
+        }
+
+        venue.trade(openRich(200), openRich(201), BOOK, 1, PRICE);
+        assertThat(venue.rejection()).isEqualTo(RejectReason.OpenInterestLimit);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K18: a hedged pair can squat on a book's open interest",
-            withExceptions = AssertionError.class)
     void othersCanStillOpenAPosition() {
+        int buyer = openRich(1);
+        int seller = openRich(2);
+        for (int round = 0; round < PAIRS; round++) {
+            venue.trade(buyer, seller, BOOK, LARGEST, PRICE);
+        }
+        assertThat(venue.rejection()).isEqualTo(RejectReason.PositionLimit);
+
         venue.trade(venue.open(3, 1_000), venue.open(4, 1_000), BOOK, 1, PRICE);
 
-        assertThat(venue.rejection()).isNull();
+        assertThat(venue.core.positionSize(3, BOOK)).isEqualTo(1);
+    }
+
+    private int openRich(int account) {
+        return venue.open(account, LIMIT * PRICE);
     }
 }

@@ -105,6 +105,7 @@ public final class Commands {
                 .filter(type -> describe(type).name().equals(firstArgument))
                 .toList();
         (named.isEmpty() ? all : named).forEach(meridian::addSubcommand);
+        WholeNumbers.addTo(meridian);
         meridian.getHelpSectionMap().remove(CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
         meridian.getHelpSectionMap()
                 .put(CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> overview());

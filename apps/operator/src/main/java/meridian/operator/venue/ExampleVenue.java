@@ -59,6 +59,9 @@ public final class ExampleVenue {
         }
         ListingTerms bitcoin = ListingTerms.of("60000", "0.01", "0.00000001");
         ListingTerms ether = ListingTerms.of("3000", "0.01", "0.001");
+        // One account may hold a fiftieth of these, which leaves room for the market maker's quotes.
+        bitcoin.maxOpenInterest = "5000";
+        ether.maxOpenInterest = "100000";
         list(1, "BTC-USD", BTC, bitcoin);
         list(2, "ETH-USD", ETH, ether);
         list(3, "BTC-PERP", null, bitcoin);

@@ -2,7 +2,6 @@ package meridian.operator.venue;
 
 import static meridian.operator.venue.ListingLimits.MAX_UNITS;
 
-import java.math.BigDecimal;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.operator.OperatorException;
@@ -17,6 +16,8 @@ public final class ListingTerms {
     private static final String DEFAULT_MIN_NOTIONAL = "10";
     private static final String DEFAULT_TIER_NOTIONAL = "5000000";
     private static final int DEFAULT_PRICE_HEADROOM = 20;
+    /** So that a few hedged accounts cannot fill the limit, and keep everybody else from opening a position. */
+    private static final int LONGS_IN_OPEN_INTEREST = 50;
 
     @Option(names = "--price", required = true, description = "The reference price, around which the first band lies.")
     String referencePrice;
@@ -32,7 +33,9 @@ public final class ListingTerms {
 
     @Option(
             names = "--max-quantity",
-            description = "Of an order or a position. Default: the most that the other terms allow.")
+            description =
+                    "Of an order or a position. Default: the most that the other terms allow, and for a perpetual at most 1/"
+                            + LONGS_IN_OPEN_INTEREST + " of --max-open-interest.")
     String maxQuantity;
 
     @Option(
@@ -87,7 +90,8 @@ public final class ListingTerms {
 
     @Option(
             names = "--impact-notional",
-            description = "Perpetuals: how much must be bid or offered to move the mark. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Perpetuals: how much must be bid above the index, or offered below it, to count towards the funding rate. No order moves the mark. Default: ${DEFAULT-VALUE}.")
     String impactNotional = "10000";
 
     static ListingTerms of(String referencePrice, String tick, String lot) {
@@ -120,7 +124,9 @@ public final class ListingTerms {
                 : positive("--max-open-interest", maxOpenInterest, units.quantityDecimals());
         long mostAllowed = units.quantityWorth(ListingLimits.MAX_NOTIONAL, highestPrice, MAX_UNITS);
         long largest = maxQuantity == null
-                ? roundDown(base == null ? Math.min(openInterest, mostAllowed) : mostAllowed, lotSize)
+                ? roundDown(
+                        base == null ? Math.min(openInterest / LONGS_IN_OPEN_INTEREST, mostAllowed) : mostAllowed,
+                        lotSize)
                 : positive("--max-quantity", maxQuantity, units.quantityDecimals());
         listing.instrumentId((short) instrumentId)
                 .kind(base == null ? InstrumentKind.Perpetual : InstrumentKind.Spot)
@@ -196,9 +202,9 @@ public final class ListingTerms {
 
     private static int decimalsOf(String term, String step) {
         try {
-            return Math.max(0, new BigDecimal(step).scale());
-        } catch (NumberFormatException e) {
-            throw new OperatorException(term + ": '" + step + "' is not a decimal number");
+            return Decimals.places(step);
+        } catch (IllegalArgumentException e) {
+            throw new OperatorException(term + ": " + e.getMessage());
         }
     }
 }

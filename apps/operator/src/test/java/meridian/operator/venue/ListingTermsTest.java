@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,6 +25,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** The command line's defaults and its copy of the limits, held against the core itself. */
@@ -41,12 +43,43 @@ class ListingTermsTest {
     void bitcoinInSatoshisAllowsAThousandCoinsAtAMillion() {
         for (Listing listing : List.of(list(1, BTC, USD, BITCOIN), list(2, null, USD, BITCOIN))) {
             assertThat(listing.maxPrice()).isGreaterThanOrEqualTo(1_000_000_00L);
-            assertThat(listing.maxQuantity()).isGreaterThanOrEqualTo(1_000_0000_0000L);
             assertThat(listing.maxNotional()).isGreaterThanOrEqualTo(1_000_000_000_000_000L);
             assertThat(listing.minNotional()).isEqualTo(10_000_000);
         }
+        assertThat(core.instrument(1).listing().maxQuantity()).isGreaterThanOrEqualTo(1_000_0000_0000L);
+        assertThat(core.instrument(2).listing().maxOpenInterest()).isGreaterThanOrEqualTo(1_000_0000_0000L);
+        assertThat(list(3, null, USD, BITCOIN + " --max-quantity 1000").maxQuantity())
+                .isEqualTo(1_000_0000_0000L);
         assertThat(core.instrument(1).listing().indexStepBps()).isEqualTo(1_000);
         assertThat(core.instrument(2).listing().indexStepBps()).isEqualTo(250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BITCOIN, CHEAP_COIN, BITCOIN + " --max-open-interest 5000", "--price 3 --tick 1 --lot 7"})
+    void byDefaultItTakesFiftyLongsToFillTheOpenInterest(String options) {
+        Listing listing = list(1, null, USD, options);
+
+        assertThat(listing.maxOpenInterest() / listing.maxQuantity()).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--price 0.1 --tick 0.0001 --lot 1.",
+                "--price 150. --tick 0.01 --lot 0.001 --max-price 2500. --max-quantity 2.5 --min-notional 2.5",
+                "--price 500. --tick 10. --lot 1000.",
+                "--price 2.5 --tick 0.25 --lot 2.5 --tier-quantity 25. --max-open-interest 250. --impact-notional 2.5"
+            })
+    void trailingZerosChangeNoTerm(String options) {
+        for (Asset base : Arrays.asList(BTC, null)) {
+            core = newVenue();
+            Listing plain = list(1, base, USD, options);
+            for (String zeros : List.of("0", "00", "0".repeat(8), "0".repeat(30))) {
+                core = newVenue();
+                String padded = options.replaceAll("\\.\\d*", "$0\\" + zeros);
+                assertThat(list(1, base, USD, padded)).as(padded).isNotNull().isEqualTo(plain);
+            }
+        }
     }
 
     @Test
