@@ -7,6 +7,7 @@ import meridian.harness.traffic.Trader;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.reference.check.ShedReasons;
 import meridian.reference.record.Recorder;
 import org.agrona.DirectBuffer;
 
@@ -99,9 +100,7 @@ final class Floor {
                     .wrap(outcome, offset + Envelope.HEADER_BYTES, RejectedDecoder.BLOCK_LENGTH, 0)
                     .reasonRaw();
             rejections[reason]++;
-            shed = reason == RejectReason.Overloaded.value()
-                    || reason == RejectReason.DeadlinePassed.value()
-                    || reason == RejectReason.RateLimit.value();
+            shed = ShedReasons.contains(RejectReason.get(reason));
         }
         boolean timed = startNanos + dueNanos >= readingSinceNanos;
         stopwatch.onOutcome(dueNanos, lastOutcomeNanos - startNanos, timed, shed);

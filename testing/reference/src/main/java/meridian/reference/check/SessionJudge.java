@@ -160,10 +160,7 @@ final class SessionJudge implements Judge {
     }
 
     private void onRejected(Pending request, RejectReason reason, long timeNanos) {
-        boolean overload = reason == RejectReason.Overloaded
-                || reason == RejectReason.DeadlinePassed
-                || reason == RejectReason.RateLimit;
-        (overload && !request.invalid ? trial.shed : trial.rejected).increment();
+        (ShedReasons.contains(reason) && !request.invalid ? trial.shed : trial.rejected).increment();
         if (reason == RejectReason.RateLimit) {
             rateLimitedNanos = timeNanos;
         }

@@ -1,0 +1,24 @@
+package meridian.reference.check;
+
+import java.util.EnumSet;
+import java.util.Set;
+import meridian.protocol.sbe.RejectReason;
+
+/** The reasons for which a valid order is turned away through no fault of its sender's. The load and the checker count by this one list. */
+public final class ShedReasons {
+    private static final Set<RejectReason> REASONS = EnumSet.of(
+            // For want of time.
+            RejectReason.Overloaded,
+            RejectReason.DeadlinePassed,
+            RejectReason.RateLimit,
+            // For want of price feeds or a risk replica.
+            RejectReason.StaleIndex,
+            // For want of disk or memory.
+            RejectReason.VenueFull);
+
+    private ShedReasons() {}
+
+    public static boolean contains(RejectReason reason) {
+        return REASONS.contains(reason);
+    }
+}
