@@ -8,9 +8,9 @@ public abstract class DenseTable extends Table {
         super(store, layout);
     }
 
-    /** Takes any ID at all, and checks the record. */
+    /** Takes any ID at all, and checks the record. A blank row is no record, since a snapshot would leave it out. */
     public final boolean exists(int id) {
-        return isAllocated(id) && key(check(id)) != 0;
+        return isAllocated(id) && key(check(id)) != 0 && !isBlank(id);
     }
 
     @Override
