@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.meridian</groupId>
   <artifactId>meridian</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Meridian</name>
   <description>The core of an exchange that never closes.</description>
@@ -166,7 +166,9 @@
         <version>3.16.0</version>
         <configuration>
           <compilerArgs>
-            <arg>-Xlint:all,-processing,-serial,-try,-classfile,-path,-options</arg>
+            <!-- Named one by one: "all" grows with each JDK, and would fail the build on a newer one. -->
+            <arg>-Xlint:auxiliaryclass,cast,deprecation,dep-ann,divzero,empty,fallthrough,finally,overloads,overrides</arg>
+            <arg>-Xlint:rawtypes,removal,static,strictfp,synchronization,text-blocks,unchecked,varargs,-options</arg>
             <arg>-Werror</arg>
           </compilerArgs>
         </configuration>
@@ -192,4 +194,36 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- .ci/lint turns this on, and names the files that are not to be checked. -->
+    <profile>
+      <id>error-prone</id>
+      <activation>
+        <property><name>lint.excluded</name></property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <compilerArgs combine.children="append">
+                <arg>-XDcompilePolicy=simple</arg>
+                <arg>--should-stop=ifError=FLOW</arg>
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:${lint.excluded}</arg>
+              </compilerArgs>
+              <annotationProcessorPaths>
+                <path>
+                  <groupId>com.google.errorprone</groupId>
+                  <artifactId>error_prone_core</artifactId>
+                  <!-- The last that runs on Java 17. -->
+                  <version>2.42.0</version>
+                </path>
+              </annotationProcessorPaths>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

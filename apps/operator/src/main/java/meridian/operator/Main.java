@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         description = "The core of an exchange that never closes.",
         synopsisSubcommandLabel = "COMMAND",
         usageHelpAutoWidth = true,
+        versionProvider = Release.class,
         footer = {
             "",
             "A first trade:",
@@ -49,6 +50,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the release and the build.")
+    boolean version;
 
     public static void main(String[] arguments) {
         if (arguments.length > 0 && arguments[0].equals("node")) {
