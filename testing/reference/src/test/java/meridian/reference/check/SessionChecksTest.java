@@ -314,19 +314,21 @@ class SessionChecksTest extends PlantedBugs {
         expect(Kind.REQUEST_INVENTED, "nobody sent");
     }
 
-    /** It turned up in a flood that shed two million orders. */
+    /** Such orders turn up in a flood. The digest covers the schema's version, so one is searched for. */
     private static UnsafeBuffer orderWithTheDigestOfItsShed() {
         UnsafeBuffer order =
                 new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ReplaceOrderEncoder.BLOCK_LENGTH]);
-        new ReplaceOrderEncoder()
+        ReplaceOrderEncoder replace = new ReplaceOrderEncoder()
                 .wrapAndApplyHeader(order, 0, new MessageHeaderEncoder())
                 .clientOrderId(19_022)
                 .deadline(1_799_148_344_291_026_423L)
                 .orderRef(18_996)
-                .price(30_200)
-                .quantity(130);
+                .price(30_200);
         Stamp stamp = new Stamp();
-        assertThat(stamp.digestOfRequest(order)).isEqualTo(stamp.digestOfShed(19_022));
+        int ofShed = stamp.digestOfShed(19_022);
+        for (long quantity = 1; stamp.digestOfRequest(order) != ofShed; quantity++) {
+            replace.quantity(quantity);
+        }
         return order;
     }
 
