@@ -36,6 +36,7 @@ public final class Core extends ExchangeView implements RecordHandler {
     private final Administration admin;
     private final Requests requests;
     private final NodeRecords nodeRecords;
+    private final TimelineChange timelineChange;
     private MisplacedSwitch misplacedSwitch;
 
     public Core(OutputHandler handler) {
@@ -55,6 +56,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         this.admin = Administration.of(state, margin, trading, output);
         this.requests = new Requests(input, state, trading, admin, output.responses());
         this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations(), output.clearing());
+        this.timelineChange = new TimelineChange(input, state, trading);
     }
 
     public static int newestRules() {
@@ -81,7 +83,7 @@ public final class Core extends ExchangeView implements RecordHandler {
             case REQUEST -> requests.onRequest(writerId);
             case LOGIN -> nodeRecords.onLogin(writerId);
             case LOGOUT -> admin.members().onLogout(writerId);
-            case SERVICE -> nodeRecords.onService(writerId);
+            case SERVICE -> onService(writerId);
             case TICK -> trading.onTick();
         }
         if (misplacedSwitch != null) {
@@ -89,6 +91,14 @@ public final class Core extends ExchangeView implements RecordHandler {
         }
         state.venue.finishRecord();
         chain.extend(stateHash());
+    }
+
+    private void onService(int writerId) {
+        if (writerId == TimelineChange.SEQUENCERS) {
+            timelineChange.onSequencersRecord();
+        } else {
+            nodeRecords.onService(writerId);
+        }
     }
 
     /** Returns a faster way in for many records at a time. The handler must pass each on to this core. */

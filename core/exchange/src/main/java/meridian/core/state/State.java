@@ -8,6 +8,7 @@ public final class State {
     public final Venue venue = new Venue(store);
     public final Nodes nodes = store.add(new Nodes(store));
     public final Fences fences = store.add(new Fences(store));
+    public final Timelines timelines = store.add(new Timelines(store));
     public final Assets assets = store.add(new Assets(store));
     public final Transfers transfers = store.add(new Transfers(store));
     public final Pricing pricing = store.add(new Pricing(store));

@@ -54,8 +54,12 @@ public final class IndexPrices {
             feedPrices.onStandstill();
         }
         if (nanos >= UNMEASURED_OUTAGE_NANOS) {
-            instruments.forEach(id -> expire(instruments.listed(id)));
+            onTimelineStarted();
         }
+    }
+
+    public void onTimelineStarted() {
+        instruments.forEach(id -> expire(instruments.listed(id)));
     }
 
     public RejectReason onIndexPrice(IndexPriceDecoder request, Session sender) {

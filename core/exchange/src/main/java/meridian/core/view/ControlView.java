@@ -2,10 +2,12 @@ package meridian.core.view;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.core.state.Fences;
 import meridian.core.state.Instruments;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
+import meridian.core.state.Timelines;
 import meridian.core.state.Venue;
 
 /** What the sequence has said about the cluster so far. It follows the state. */
@@ -13,18 +15,37 @@ public final class ControlView {
     private final Venue venue;
     private final Nodes nodes;
     private final Fences fences;
+    private final Timelines timelines;
     private final Instruments instruments;
 
     ControlView(State state) {
         this.venue = state.venue;
         this.nodes = state.nodes;
         this.fences = state.fences;
+        this.timelines = state.timelines;
         this.instruments = state.instruments;
     }
 
     /** Whether there has been a Genesis. */
     public boolean started() {
         return venue.checked().started();
+    }
+
+    /** The ID of the present timeline, or 0 before the first. */
+    public long timelineId() {
+        return timelines.currentId();
+    }
+
+    /** Every timeline of this history, oldest first. */
+    public List<TimelineView> timelines() {
+        return IntStream.rangeClosed(1, timelines.current())
+                .mapToObj(number -> new TimelineView(
+                        number,
+                        timelines.id(number),
+                        timelines.cause(number),
+                        timelines.firstSequence(number),
+                        timelines.startedNanos(number)))
+                .toList();
     }
 
     /** The version that new listings take. */

@@ -11,6 +11,8 @@ import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
+import meridian.protocol.sbe.TimelineCause;
+import meridian.protocol.sbe.TimelineStartedEncoder;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Owner;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -21,6 +23,7 @@ final class Nodes {
     private final World world;
     private final Tape tape;
     private int proposals;
+    private long timelineId;
 
     Nodes(Dice dice, World world, Tape tape) {
         this.dice = dice;
@@ -34,6 +37,18 @@ final class Nodes {
             genesis.witnesses(place, (short) (place == 0 ? 1 : dice.oneOf(0, 0, 1, 2, 3, 4, 5, -1, 1_023, 1_024)));
         }
         service(genesis);
+    }
+
+    /** A few of them begin nothing: they have no ID, the present one, or a node as their writer. */
+    void startTimeline() {
+        long parentId = timelineId;
+        timelineId = dice.oneIn(6) ? dice.oneOf(0, 1) * parentId : tape.sequence * 0x9E3779B97F4A7C15L >>> 1;
+        tape.nowNanos += dice.oneOf(0, 300, 3_000) * Tape.MILLISECOND;
+        TimelineStartedEncoder started = tape.start(new TimelineStartedEncoder())
+                .timelineId(timelineId)
+                .parentId(parentId)
+                .cause(dice.oneIn(4) ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart);
+        tape.send(RecordKind.SERVICE, dice.oneIn(10) ? 1 : 0, started);
     }
 
     void alive() {

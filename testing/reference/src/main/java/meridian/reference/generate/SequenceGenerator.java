@@ -79,6 +79,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(1, unspoiled(20, scenarios::endlessFunding));
         weigh(1, unspoiled(dice.hostile ? 8 : 20, scenarios::catastrophe));
         weigh(1, nodes::activateAsNodesExpire);
+        weigh(2, this::startTimeline);
         weigh(1, () -> tape.nowNanos += dice.oneOf(300, 3_000, 70_000) * Tape.MILLISECOND);
     }
 
@@ -108,6 +109,15 @@ public final class SequenceGenerator implements OutputHandler {
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         world.onOutput(channel, key, number, message, offset, length);
+    }
+
+    /** Some orders meet the books before their prices are back. */
+    private void startTimeline() {
+        nodes.startTimeline();
+        for (int count = 0; count < 5; count++) {
+            traders.newOrder(dice.pick(world.traders), dice.pick(world.markets));
+        }
+        world.markets.forEach(market -> nodes.jumpTo(market, market.mid));
     }
 
     private void disableForAMoment(int sessionId) {

@@ -34,6 +34,7 @@ import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
 
@@ -164,7 +165,19 @@ public final class Exchange implements RecordHandler {
         }
     }
 
+    /** Section 9, "Timelines". */
+    private void startTimeline(TimelineStartedDecoder started) {
+        if (started.timelineId() != 0 && started.timelineId() != venue.timelineId) {
+            venue.count(Case.TIMELINE_STARTED);
+            venue.timelineId = started.timelineId();
+            prices.onTimelineStarted();
+        }
+    }
+
     private void onService(int nodeId) {
+        if (nodeId == 0 && payload.template() == TimelineStartedDecoder.TEMPLATE_ID) {
+            startTimeline(payload.read(new TimelineStartedDecoder()));
+        }
         if (!Numbers.between(nodeId, 1, Numbers.MAX_SMALL_ID)) {
             return;
         }

@@ -42,8 +42,12 @@ final class Prices {
             lastWords.values().forEach(LastWords::onSequenceStoodStill);
         }
         if (nanos >= 60 * Numbers.SECOND) {
-            venue.instruments.forEach((id, instrument) -> endLife(instrument, Case.INDEX_ENDED_BY_OUTAGE));
+            onTimelineStarted();
         }
+    }
+
+    void onTimelineStarted() {
+        venue.instruments.forEach((id, instrument) -> endLife(instrument, Case.INDEX_ENDED_BY_OUTAGE));
     }
 
     void onDisabled(Session session) {

@@ -36,6 +36,9 @@ final class Venue {
     /** Of the fills made by delisting: buys less sells. */
     long delistedNotional;
 
+    /** 0 before the first timeline. */
+    long timelineId;
+
     long lastExecutionId;
     long sequence;
     long nowNanos;

@@ -1,0 +1,41 @@
+package meridian.core;
+
+import meridian.core.state.State;
+import meridian.core.trading.Trading;
+import meridian.core.wire.Input;
+import meridian.protocol.sbe.TimelineStartedDecoder;
+
+/**
+ * The record with which the sequencers begin a timeline. Nobody knows how long the venue stood still before it, or whether
+ * clients have heard of later records that no longer exist.
+ */
+final class TimelineChange {
+    /** The writer of the records that the sequencers make themselves. */
+    static final int SEQUENCERS = 0;
+
+    private final Input input;
+    private final State state;
+    private final Trading trading;
+    private final TimelineStartedDecoder started;
+
+    TimelineChange(Input input, State state, Trading trading) {
+        this.input = input;
+        this.state = state;
+        this.trading = trading;
+        started = input.bind(new TimelineStartedDecoder()::wrap);
+    }
+
+    void onSequencersRecord() {
+        if (input.isWhole(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.BLOCK_LENGTH)
+                && started.timelineId() != 0
+                && started.timelineId() != state.timelines.currentId()) {
+            state.timelines.begin(started.timelineId(), started.causeRaw(), state.venue);
+            onTimelineStarted();
+        }
+    }
+
+    /** Everything that ends with a timeline ends here. */
+    private void onTimelineStarted() {
+        trading.indexPrices().onTimelineStarted();
+    }
+}

@@ -1,0 +1,55 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.DenseTable;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
+import meridian.protocol.sbe.TimelineCause;
+
+/** Every timeline that this history has passed through. They are numbered from 1, and 0 is the time before the first. */
+public final class Timelines extends DenseTable {
+    private static final Layout LAYOUT = new Layout("timeline", 8);
+    private static final Column ID = LAYOUT.number("timelineId");
+    private static final Column CAUSE = LAYOUT.unsigned("cause", Byte.SIZE);
+    private static final Column FIRST_SEQUENCE = LAYOUT.number("firstSequence");
+    private static final Column STARTED = LAYOUT.number("startedNanos");
+
+    Timelines(Store store) {
+        super(store, LAYOUT);
+    }
+
+    /** The record being applied is the new timeline's first. */
+    public void begin(long id, short cause, Venue venue) {
+        int number = insert(current() + 1L);
+        set(number, ID, id);
+        set(number, CAUSE, cause);
+        set(number, FIRST_SEQUENCE, venue.sequence());
+        set(number, STARTED, venue.nowNanos());
+    }
+
+    /** The number of the latest. Two branches of history can reach the same number, but never the same ID. */
+    public int current() {
+        return highestRow();
+    }
+
+    /** Is 0 before the first timeline. */
+    public long currentId() {
+        return id(current());
+    }
+
+    public long id(int number) {
+        return number == 0 ? 0 : get(check(number), ID);
+    }
+
+    public TimelineCause cause(int number) {
+        return TimelineCause.get((short) get(check(number), CAUSE));
+    }
+
+    public long firstSequence(int number) {
+        return get(check(number), FIRST_SEQUENCE);
+    }
+
+    public long startedNanos(int number) {
+        return get(check(number), STARTED);
+    }
+}

@@ -1,0 +1,55 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.PERPETUAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import meridian.core.fixture.Cores;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Sender;
+import meridian.core.fixture.Trader;
+import meridian.core.view.TimelineView;
+import meridian.protocol.Channel;
+import meridian.protocol.sbe.TimelineCause;
+import meridian.protocol.sbe.TimelineStartedEncoder;
+import org.junit.jupiter.api.Test;
+
+class TimelinesTest {
+    private final Exchange exchange = new Exchange(2);
+    private final Sender send = exchange.send;
+
+    @Test
+    void theCoreRemembersEveryTimelineThroughASnapshot() throws IOException {
+        send.startTimeline(71, TimelineCause.ColdStart);
+        TimelineView first = new TimelineView(1, 71, TimelineCause.ColdStart, send.sequence(), send.nowNanos());
+        send.advance(5);
+        send.startTimeline(19, TimelineCause.RecordsGivenUp);
+        TimelineView second = new TimelineView(2, 19, TimelineCause.RecordsGivenUp, send.sequence(), send.nowNanos());
+
+        Core copy = Cores.copy(exchange.core);
+
+        assertThat(copy.control().timelines()).containsExactly(first, second);
+        assertThat(copy.control().timelineId()).isEqualTo(19);
+    }
+
+    @Test
+    void aNodeCannotBeginATimeline() {
+        send.startTimeline(71, TimelineCause.ColdStart);
+        send.startTimeline(71, TimelineCause.ColdStart);
+        send.write(new TimelineStartedEncoder()::wrapAndApplyHeader).timelineId(72);
+        send.service(Sender.NODE);
+
+        assertThat(exchange.core.control().timelines()).hasSize(1);
+    }
+
+    @Test
+    void noIndexOutlivesItsTimeline() {
+        Trader alice = exchange.trader(PERPETUAL, 1_000);
+        send.index(PERPETUAL, 100);
+
+        send.startTimeline(71, TimelineCause.ColdStart);
+        alice.buys(1).at(100);
+
+        assertThat(exchange.heard(Channel.RESPONSE, alice.session())).containsExactly("rejected: StaleIndex 0");
+    }
+}
