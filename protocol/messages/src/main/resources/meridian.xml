@@ -347,6 +347,7 @@
     <field name="timelineId" id="1" type="int64"/>
     <field name="parentId" id="2" type="int64"/>
     <field name="cause" id="3" type="TimelineCause"/>
+    <field name="clusterId" id="4" type="int64"/>
   </sbe:message>
 
   <!-- Responses. The client order ID is set on the one response that is a request's outcome, and is 0 on all others. -->

@@ -8,6 +8,7 @@ import java.util.Optional;
 /**
  * The cluster file. Every node reads the same one.
  *
+ * @param id random, and made when the cluster is founded; until then {@link #NOT_FOUNDED}
  * @param operatorCredential in hex, the salt and hash of the first operator session's password
  * @param keys with these, every port speaks TLS
  */
@@ -16,9 +17,25 @@ public record ClusterConfig(
         String operatorCredential,
         List<NodeConfig> nodes,
         Map<Setting, Long> settings,
-        Optional<Keys> keys) {
+        Optional<Keys> keys,
+        long id) {
+    public static final long NOT_FOUNDED = 0;
+
+    public ClusterConfig(
+            String name,
+            String operatorCredential,
+            List<NodeConfig> nodes,
+            Map<Setting, Long> settings,
+            Optional<Keys> keys) {
+        this(name, operatorCredential, nodes, settings, keys, NOT_FOUNDED);
+    }
+
     public ClusterConfig(String name, String operatorCredential, List<NodeConfig> nodes, Map<Setting, Long> settings) {
         this(name, operatorCredential, nodes, settings, Optional.empty());
+    }
+
+    public ClusterConfig withId(long newId) {
+        return new ClusterConfig(name, operatorCredential, nodes, settings, keys, newId);
     }
 
     public List<NodeConfig> nodes(NodeRole role) {

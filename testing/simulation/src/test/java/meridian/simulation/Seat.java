@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.stream.Stream;
 import meridian.sequencer.apply.CheckpointFile;
 import meridian.sequencer.intake.ReplicatedLog;
+import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.Committed;
@@ -29,6 +30,8 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     private long writtenIndex;
     private int leaderId;
     private boolean wiped;
+    private boolean inTimeline;
+    private TimelineStart timelineToBegin;
 
     Seat(SimulatedLog log, SimulatedNode node, Peers peers, CheckpointFile checkpoints, Runnable wakeUp) {
         this.log = log;
@@ -82,7 +85,13 @@ public final class Seat implements ReplicatedLog, CommittedLog {
         lastIndex = Math.max(lastIndex, index);
     }
 
-    void lead(long term, long newestIndex) {
+    /** Whether this life has seen a live leader's input committed. */
+    boolean isInTimeline() {
+        return inTimeline;
+    }
+
+    void lead(long term, long newestIndex, TimelineStart start) {
+        timelineToBegin = start;
         leadingTerm = term;
         electedIndex = appendedIndex = writtenIndex = newestIndex;
     }
@@ -101,6 +110,8 @@ public final class Seat implements ReplicatedLog, CommittedLog {
         } else if (leadersCommittedIndex > committedIndex) {
             hold(leadersCommittedIndex);
             committedIndex = leadersCommittedIndex;
+            Committed newest = log.entry(committedIndex);
+            inTimeline |= newest.input() != null && newest.position().term() == term;
             wakeUp.run();
         }
     }
@@ -112,6 +123,11 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     @Override
     public long leadingTerm() {
         return leadingTerm;
+    }
+
+    @Override
+    public TimelineStart timelineToBegin() {
+        return timelineToBegin;
     }
 
     @Override

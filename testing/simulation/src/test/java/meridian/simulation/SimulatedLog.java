@@ -6,10 +6,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.sequencer.apply.CheckpointFile;
+import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.Committed;
 import meridian.sequencer.rejoin.Membership;
@@ -146,9 +149,23 @@ public final class SimulatedLog {
         entries.subList(entries.size() - lost, entries.size()).clear();
         entries.add(new Committed(new Position(++term, entries.size()), null, membership));
         missedHeartbeats = 0;
-        leader.lead(term, entries.size() - 1);
+        leader.lead(term, entries.size() - 1, timelineGoesOn() ? null : newTimeline());
         trace.note(leader.name(), lost == 0 ? "election" : "election_losing_entries", "term " + term);
         commit(term, entries.size() - 1);
+    }
+
+    private boolean timelineGoesOn() {
+        return membership.meetsEveryMajority(seats.values().stream()
+                .filter(seat -> leader.talksWith(seat) && seat.isInTimeline())
+                .map(Seat::id)
+                .toList());
+    }
+
+    /** Terms never repeat here, so they make IDs that are as good as random. */
+    private TimelineStart newTimeline() {
+        trace.note(leader.name(), "timeline", "begun in term " + term);
+        return new TimelineStart(
+                new SplittableRandom(term).nextLong(1, Long.MAX_VALUE), ClusterConfig.NOT_FOUNDED, false);
     }
 
     private boolean hasVotes(Seat candidate) {

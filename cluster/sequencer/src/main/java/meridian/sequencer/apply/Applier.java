@@ -26,6 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * it replays from its last checkpoint; if that does not help, or the log no longer reaches it, it takes a peer's.
  */
 public final class Applier implements Duty, Standing {
+    private static final long NO_TERM = -1;
     private static final int BYTES_PER_CYCLE = 256 << 10;
     private static final int ENTRIES_PER_CYCLE = 256;
     private static final long CURRENT_WITHIN_ENTRIES = 256;
@@ -65,6 +66,7 @@ public final class Applier implements Duty, Standing {
     private volatile boolean suspect;
     private volatile long rebuilds;
     private volatile long stampNanos;
+    private volatile long inputTerm;
     private volatile Checkpoint putBack;
     private volatile boolean corruptionOrdered;
 
@@ -127,6 +129,7 @@ public final class Applier implements Duty, Standing {
         int length = bytes == null ? 0 : bytes.remaining();
         if (bytes != null) {
             input.wrap(bytes, bytes.position(), length);
+            inputTerm = entry.position().term();
             Block block = numbering.apply(input);
             stampNanos = Math.max(stampNanos, Entry.timeNanos(input));
             if (block != null) {
@@ -256,6 +259,7 @@ public final class Applier implements Duty, Standing {
         Checkpoint checkpoint = file.newest();
         numbering = new Numbering(checkpoint.state());
         applied = checkpoint.position();
+        inputTerm = NO_TERM;
         stampNanos = checkpoint.state().timeNanos();
         membership = checkpoint.membership();
         fingerprints.restartAt(applied.index(), numbering.fingerprint(), numbering.sequence());
@@ -325,6 +329,11 @@ public final class Applier implements Duty, Standing {
     /** A member whose memory has just proved unreliable should not lead. */
     public Optional<String> whyUnfitToLead() {
         return suspect ? Optional.of("it disagreed with its peers") : Optional.empty();
+    }
+
+    /** Whether the newest input applied is of this term. Only a live leader can say that anything is committed. */
+    public boolean hasAppliedInputOf(long term) {
+        return inputTerm == term;
     }
 
     /** The latest time in the entries so far, or 0. */

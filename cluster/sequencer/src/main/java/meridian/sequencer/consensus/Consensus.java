@@ -53,6 +53,7 @@ public final class Consensus implements Duty {
     private final LeaderWatch watch;
     private final LinkWatch links;
     private final Leadership leadership;
+    private final Continuity continuity;
     private final Timekeeper time;
     private final RelayCheck relays;
     private final Intake intake;
@@ -90,7 +91,8 @@ public final class Consensus implements Duty {
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
         time = new Timekeeper(node);
-        leadership = new Leadership(node, peers, raft, guard, survey, links, time.venueClock());
+        continuity = new Continuity(node.cluster().id(), node.config().directory(), node.background());
+        leadership = new Leadership(node, peers, raft, guard, survey, links, continuity, time.venueClock());
         relays = new RelayCheck(node, network, applier.checkpoints());
         intake = new Intake(
                 leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
@@ -107,7 +109,7 @@ public final class Consensus implements Duty {
         work += raft.replicate(nowNanos);
         intake.report(nowNanos);
         watch.watch(nowNanos);
-        if (nowNanos - surveyedNanos >= (watch.isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : SURVEY_NANOS)) {
+        if (nowNanos - surveyedNanos >= (isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : SURVEY_NANOS)) {
             surveyedNanos = nowNanos;
             survey(nowNanos);
         }
@@ -117,7 +119,11 @@ public final class Consensus implements Duty {
     @Override
     public long idleNanos() {
         long nowNanos = clock.nanoTime();
-        return Math.min(intake.idleNanos(nowNanos), watch.isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : IDLE_NANOS);
+        return Math.min(intake.idleNanos(nowNanos), isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : IDLE_NANOS);
+    }
+
+    private boolean isUrgent(long nowNanos) {
+        return watch.isUrgent(nowNanos) || (!continuity.hasDecided(raft.term()) && raft.leads());
     }
 
     private void survey(long nowNanos) {
@@ -136,7 +142,11 @@ public final class Consensus implements Duty {
                     ratis.membership().voters(),
                     Math.max(raft.stampAtOpeningNanos(), applier.stampNanos()));
             relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
+            observeTimeline(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
+            if (ratis.leads() && ratis.term() == own.term() && !continuity.hasDecided(own.term())) {
+                continuity.decide(own, survey::reportsSince, leadership.inTouch(), nowNanos);
+            }
             peers.strangers().onVoters(own.membership().voters());
             // A foreign disk would be counted as one that has its data, and its log might become the floor.
             if (!peers.strangers().offerItSeveral()) {
@@ -172,8 +182,15 @@ public final class Consensus implements Duty {
                 && (!guard.isTrusted() || heard.stream().anyMatch(peer -> !peer.is(Flag.TRUSTED)));
     }
 
+    private void observeTimeline(RatisServer ratis) {
+        continuity.observe(guard.isTrusted(), applier.hasAppliedInputOf(ratis.term()));
+    }
+
     private void onSurvey(Link link, PeerFrame question) {
         RatisServer ratis = raft.server();
+        if (ratis != null) {
+            observeTimeline(ratis);
+        }
         byte[] answer = ratis == null
                 ? new byte[0]
                 : report(ratis, question.longAt(0), raft.settledLives()).encode();
@@ -189,6 +206,8 @@ public final class Consensus implements Duty {
         set(flags, Flag.SURVEYED, guard.isSurveyed());
         set(flags, Flag.TRUSTED, guard.isTrusted());
         set(flags, Flag.LOST_DATA, guard.hasLostData());
+        set(flags, Flag.IN_TIMELINE, continuity.isInTimeline());
+        set(flags, Flag.OVERRIDDEN, continuity.isOverridden());
         set(flags, Flag.LEADERLESS, watch.isLeaderless());
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());
         set(flags, Flag.BETTER_REACHED, betterReached);
@@ -279,14 +298,19 @@ public final class Consensus implements Duty {
     }
 
     /** Returns where history now ends. */
-    public Position overrideGuard() {
+    public Position overrideGuard() throws IOException {
         RatisServer ratis = raft.server();
         if (ratis == null) {
             throw new IllegalStateException("the Raft log is not open yet");
         }
         requireOneHistory();
-        return guard.override(
-                report(ratis, Fingerprints.NO_INDEX, raft.settledLives()), survey.reportsSince(openedNanos));
+        Report own = report(ratis, Fingerprints.NO_INDEX, raft.settledLives());
+        // The guard answers nobody meanwhile, so no vote or report can show the override's effect without its mark.
+        synchronized (guard) {
+            Position end = guard.override(own, survey.reportsSince(openedNanos));
+            continuity.onOverride();
+            return end;
+        }
     }
 
     /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */

@@ -11,6 +11,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.Setting;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
+import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.raft.RatisServer;
@@ -40,6 +41,7 @@ public final class Leadership implements ReplicatedLog {
     private final Survey survey;
     private final LinkWatch links;
     private final VenueClock venueClock;
+    private final Continuity continuity;
     private final MemberChanges members;
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
@@ -57,7 +59,9 @@ public final class Leadership implements ReplicatedLog {
             RejoinGuard guard,
             Survey survey,
             LinkWatch links,
+            Continuity continuity,
             VenueClock venueClock) {
+        this.continuity = continuity;
         this.venueClock = venueClock;
         this.node = node;
         this.peers = peers;
@@ -76,9 +80,15 @@ public final class Leadership implements ReplicatedLog {
         return term != NOT_LEADING
                         && guard.isTrusted()
                         && venueClock.isSet()
+                        && continuity.hasDecided(term)
                         && !peers.strangers().mayOutnumberIt()
                 ? term
                 : NOT_LEADING;
+    }
+
+    @Override
+    public TimelineStart timelineToBegin() {
+        return continuity.timelineToBegin();
     }
 
     @Override

@@ -44,6 +44,7 @@ public final class Intake implements LinkHandler {
     private int nextBytes = Entry.HEADER_BYTES;
     private long term = ReplicatedLog.NOT_LEADING;
     private long termInFlight = ReplicatedLog.NOT_LEADING;
+    private long termOfNewestTimeline = ReplicatedLog.NOT_LEADING;
     private long reign = IngressFrames.NO_REIGN;
     private long reigns;
     private long tickedNanos;
@@ -72,6 +73,10 @@ public final class Intake implements LinkHandler {
         while (!indicesInFlight.isEmpty() && indicesInFlight.peekLong() <= committedIndex) {
             indicesInFlight.pollLong();
             submitters.forEach(Submitter::onEntryCommitted);
+        }
+        if (reign != IngressFrames.NO_REIGN && term != termOfNewestTimeline && log.timelineToBegin() != null) {
+            beginTimeline(nowNanos);
+            return 1;
         }
         boolean tick = nowNanos - tickedNanos >= TICK_NANOS;
         if (reign == IngressFrames.NO_REIGN || (nextBytes == Entry.HEADER_BYTES && !tick) || !mayAppend(nowNanos)) {
@@ -156,20 +161,33 @@ public final class Intake implements LinkHandler {
         Entry.seal(next, nextBytes);
         byte[] entry = new byte[nextBytes];
         next.getBytes(0, entry);
+        if (append(entry, nowNanos)) {
+            if (tick) {
+                tickedNanos = Math.max(tickedNanos + TICK_NANOS, nowNanos - TICK_NANOS / 2);
+            }
+            startNextEntry();
+        }
+    }
+
+    /** No batch has been gathered yet, since the reign began in this very call of {@link #propose}. */
+    private void beginTimeline(long nowNanos) {
+        if (append(Entry.beginning(log.timelineToBegin(), venueTime.applyAsLong(nowNanos)), nowNanos)) {
+            termOfNewestTimeline = term;
+        }
+    }
+
+    private boolean append(byte[] entry, long nowNanos) {
         long index = log.append(term, entry);
         if (index == ReplicatedLog.REFUSED) {
             changeReign(ReplicatedLog.NOT_LEADING, nowNanos);
-            return;
+            return false;
         }
         indicesInFlight.addLong(index);
         appendedNanos = nowNanos;
         for (int i = 0; i < submitters.size(); i++) {
             submitters.get(i).onEntryLogged();
         }
-        if (tick) {
-            tickedNanos = Math.max(tickedNanos + TICK_NANOS, nowNanos - TICK_NANOS / 2);
-        }
-        startNextEntry();
+        return true;
     }
 
     private void changeReign(long leadingTerm, long nowNanos) {

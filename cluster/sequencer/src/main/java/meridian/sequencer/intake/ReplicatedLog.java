@@ -1,5 +1,7 @@
 package meridian.sequencer.intake;
 
+import meridian.sequencer.numbering.TimelineStart;
+
 /** What {@link Intake} needs of consensus. */
 public interface ReplicatedLog {
     long NOT_LEADING = 0;
@@ -7,6 +9,9 @@ public interface ReplicatedLog {
 
     /** The term in which this member leads and takes entries, or {@link #NOT_LEADING}. */
     long leadingTerm();
+
+    /** The timeline that this leader has to begin before any input of its term, or null if the last one goes on. */
+    TimelineStart timelineToBegin();
 
     /** Takes ownership of the entry and returns its index, or {@link #REFUSED}, as it is in any other term. */
     long append(long term, byte[] entry);

@@ -3,6 +3,7 @@ package meridian.sequencer.numbering;
 import meridian.platform.Miniature;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * What the leader puts in one Raft entry.
@@ -10,12 +11,15 @@ import org.agrona.MutableDirectBuffer;
  * <pre>
  * u8 format, u8 tick (0 or 1), i64 the leader's venue time, i32 how many bits of the batches are 0, batches
  * </pre>
+ *
+ * An entry that begins a timeline has 2 in place of the tick, and a {@link TimelineStart} in place of the batches.
  */
 public final class Entry {
     public static final int HEADER_BYTES = 14;
     public static final int MAX_BYTES = Miniature.size(1 << 20, 4 << 10);
 
     private static final byte FORMAT = 3;
+    private static final byte BEGINS_TIMELINE = 2;
     private static final int TICK = 1;
     private static final int TIME = 2;
     private static final int ZERO_BITS = 10;
@@ -26,6 +30,15 @@ public final class Entry {
         entry.putByte(0, FORMAT);
         entry.putByte(TICK, (byte) (tick ? 1 : 0));
         entry.putLong(TIME, timeNanos);
+    }
+
+    public static byte[] beginning(TimelineStart start, long timeNanos) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[HEADER_BYTES + TimelineStart.BYTES]);
+        putHeader(entry, false, timeNanos);
+        entry.putByte(TICK, BEGINS_TIMELINE);
+        start.encode(entry, HEADER_BYTES);
+        seal(entry, entry.capacity());
+        return entry.byteArray();
     }
 
     /** To be called once the batches are in place. */
@@ -57,6 +70,10 @@ public final class Entry {
         if (entry.getByte(0) != FORMAT) {
             throw new IllegalStateException("this binary cannot read entries of format " + entry.getByte(0));
         }
+    }
+
+    static boolean beginsTimeline(DirectBuffer entry) {
+        return entry.getByte(TICK) == BEGINS_TIMELINE;
     }
 
     static boolean ticks(DirectBuffer entry) {

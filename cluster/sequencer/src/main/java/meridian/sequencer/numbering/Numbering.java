@@ -6,9 +6,11 @@ import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
+import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.block.RecordCursor;
+import meridian.stream.block.Timelines;
 import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 
@@ -22,6 +24,9 @@ public final class Numbering {
      * while it sleeps can have a batch numbered twice.
      */
     static final int MAX_SUBMITTERS = 8192;
+
+    /** The writer of ticks, and of each timeline's first record. No node has this ID. */
+    private static final int THE_SEQUENCERS = 0;
 
     private static final long LOGGED_IN = 1;
     /** The holder of a login that came without a ticket, which only a cluster without keys takes. */
@@ -39,6 +44,7 @@ public final class Numbering {
     private long timeNanos;
     private long retainFrom;
     private long fingerprint;
+    private Timelines timelines;
 
     public Numbering(NumberingState state) {
         sessions = new Table(state.sessions());
@@ -48,6 +54,8 @@ public final class Numbering {
         timeNanos = state.timeNanos();
         retainFrom = state.retainFrom();
         fingerprint = state.fingerprint();
+        timelines = state.timelines();
+        block.inTimeline(timelines.currentId());
     }
 
     /** Returns the entry's block, valid until the next call, or null if nothing in it earned a number. */
@@ -55,22 +63,36 @@ public final class Numbering {
         Entry.requireKnownFormat(entry);
         timeNanos = Math.max(timeNanos, Entry.timeNanos(entry));
         block.begin(sequence + 1, digest);
-        if (Entry.ticks(entry)) {
-            block.add(RecordKind.TICK, 0, entry, 0, 0);
-        }
-        for (int batch = Entry.HEADER_BYTES; batch < entry.capacity(); batch += Batch.length(entry, batch)) {
-            if (isFirstCopy(Batch.submitter(entry, batch), Batch.number(entry, batch))) {
-                applyBatch(entry, batch);
-            }
+        if (Entry.beginsTimeline(entry)) {
+            beginTimeline(TimelineStart.decode(entry, Entry.HEADER_BYTES));
+        } else {
+            applyInputs(entry);
         }
         Block finished = null;
         if (block.count() > 0) {
             finished = block.finish(timeNanos, retainFrom);
             sequence = finished.lastSequence();
             digest = finished.digest();
+            timelines = timelines.through(finished);
         }
         fingerprint = Table.mix(Table.mix(Table.mix(fingerprint, digest), tableHash()), timeNanos + retainFrom);
         return finished;
+    }
+
+    private void beginTimeline(TimelineStart start) {
+        DirectBuffer message = start.message(timelines.currentId(), sequence);
+        block.inTimeline(start.timelineId()).add(RecordKind.SERVICE, THE_SEQUENCERS, message, 0, message.capacity());
+    }
+
+    private void applyInputs(DirectBuffer entry) {
+        if (Entry.ticks(entry)) {
+            block.add(RecordKind.TICK, THE_SEQUENCERS, entry, 0, 0);
+        }
+        for (int batch = Entry.HEADER_BYTES; batch < entry.capacity(); batch += Batch.length(entry, batch)) {
+            if (isFirstCopy(Batch.submitter(entry, batch), Batch.number(entry, batch))) {
+                applyBatch(entry, batch);
+            }
+        }
     }
 
     /**
@@ -89,6 +111,8 @@ public final class Numbering {
                         Long.MAX_VALUE);
         sequence = next.lastSequence();
         digest = next.digest();
+        timelines = timelines.through(next);
+        block.inTimeline(timelines.currentId());
         timeNanos = Math.max(timeNanos, next.timeNanos());
         retainFrom = Math.max(retainFrom, next.retainFrom());
         fingerprint = Table.mix(fingerprint, digest);
@@ -162,10 +186,21 @@ public final class Numbering {
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             RecordKind kind = Batch.kind(entry, input);
             int writerId = Batch.writerId(entry, input);
-            if (admits(kind, submitter, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
+            if (!isForged(kind, writerId, entry, input)
+                    && admits(
+                            kind, submitter, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
                 block.add(kind, writerId, entry, input + Batch.INPUT_HEADER_BYTES, Batch.payloadBytes(entry, input));
             }
         }
+    }
+
+    /** Whether a node has written what only the sequencers may. */
+    private static boolean isForged(RecordKind kind, int writerId, DirectBuffer entry, int input) {
+        return kind == RecordKind.SERVICE
+                && (writerId == THE_SEQUENCERS
+                        || (Batch.payloadBytes(entry, input) >= Envelope.HEADER_BYTES
+                                && Envelope.templateId(entry, input + Batch.INPUT_HEADER_BYTES)
+                                        == TimelineStartedDecoder.TEMPLATE_ID));
     }
 
     private boolean admits(RecordKind kind, long submitter, int writerId, int epoch, long clientOrderId) {
@@ -226,6 +261,10 @@ public final class Numbering {
         return sequence;
     }
 
+    public Timelines timelines() {
+        return timelines;
+    }
+
     /** Chained over every entry so far: it covers the blocks, and also the state that no block shows. */
     public long fingerprint() {
         return fingerprint;
@@ -240,7 +279,8 @@ public final class Numbering {
                 fingerprint,
                 tableHash(),
                 sessions.copyOfCells(),
-                submitters.copyOfCells());
+                submitters.copyOfCells(),
+                timelines);
     }
 
     /** For fault injection: moves every high-water mark and the time, as damaged memory might. */

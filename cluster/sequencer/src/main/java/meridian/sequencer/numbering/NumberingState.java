@@ -2,6 +2,7 @@ package meridian.sequencer.numbering;
 
 import java.nio.ByteBuffer;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 
 /** A copy of everything that {@link Numbering} remembers, which any thread may read. */
 public record NumberingState(
@@ -12,9 +13,10 @@ public record NumberingState(
         long fingerprint,
         long tableHash,
         long[] sessions,
-        long[] submitters) {
+        long[] submitters,
+        Timelines timelines) {
     public static final NumberingState EMPTY =
-            new NumberingState(0, Block.INITIAL_DIGEST, 0, 0, 0, 0, new long[0], new long[0]);
+            new NumberingState(0, Block.INITIAL_DIGEST, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
 
     /** False if a row was changed behind the running hash's back. */
     public boolean isIntact() {
@@ -22,7 +24,7 @@ public record NumberingState(
     }
 
     public int encodedBytes() {
-        return (6 + sessions.length + submitters.length) * Long.BYTES + 2 * Integer.BYTES;
+        return (6 + sessions.length + submitters.length) * Long.BYTES + 2 * Integer.BYTES + timelines.encodedBytes();
     }
 
     public void encode(ByteBuffer out) {
@@ -30,6 +32,7 @@ public record NumberingState(
         out.putLong(retainFrom).putLong(fingerprint).putLong(tableHash);
         putCells(out, sessions);
         putCells(out, submitters);
+        timelines.encode(out);
     }
 
     public static NumberingState decode(ByteBuffer in) {
@@ -41,7 +44,8 @@ public record NumberingState(
                 in.getLong(),
                 in.getLong(),
                 getCells(in),
-                getCells(in));
+                getCells(in),
+                Timelines.decode(in));
     }
 
     private static void putCells(ByteBuffer out, long[] cells) {

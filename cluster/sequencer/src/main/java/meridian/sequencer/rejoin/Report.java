@@ -58,7 +58,11 @@ public record Report(
         /** A relay holds records that its log would not give. */
         RELAY_AHEAD,
         /** Its venue time already allows for an outage whose length the clocks did not settle. */
-        OUTAGE_ALLOWED_FOR
+        OUTAGE_ALLOWED_FOR,
+        /** Its process has applied a live leader's input, and has forgotten nothing since. */
+        IN_TIMELINE,
+        /** An operator has overridden its survey, and no leader has taken input since. */
+        OVERRIDDEN
     }
 
     public boolean is(Flag flag) {

@@ -21,6 +21,7 @@ import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.BlockBuilder;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -102,7 +103,7 @@ class ReadinessTest implements CommittedLog {
                 Network network = other.newNetwork();
                 StreamLog lost = StreamLog.open(other)) {
             CheckpointFile file = new CheckpointFile(other, lost);
-            var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0]);
+            var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
             file.save(new Checkpoint(entries.get(99), Membership.of(List.of(1, 2, 3)), state));
             CheckpointExchange exchange = new CheckpointExchange(new Peers(other, network), file);
             committedIndex = ENTRIES_AT_START - 1;
@@ -118,7 +119,7 @@ class ReadinessTest implements CommittedLog {
     /** Files that end before the checkpoint may be left from a fetch that a restart has cut short. */
     @Test
     void norWhileItsFilesEndBeforeItsCheckpoint() throws IOException {
-        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0]);
+        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
                 Network network = other.newNetwork();
                 StreamLog lost = StreamLog.open(other)) {
@@ -135,7 +136,7 @@ class ReadinessTest implements CommittedLog {
     @Test
     void norWhileItFetchesUpToAnotherCheckpoint() throws IOException {
         Membership members = Membership.of(List.of(1, 2, 3));
-        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0]);
+        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
                 Network network = other.newNetwork();
                 StreamLog stream = StreamLog.open(other)) {
@@ -159,7 +160,7 @@ class ReadinessTest implements CommittedLog {
             value = "D34: nothing on disk says that blocks were only fetched",
             withExceptions = AssertionError.class)
     void norAfterARestartWithFetchedBlocksBeyondItsCheckpoint() throws IOException {
-        var state = new NumberingState(1, 7, 0, 0, 0, 0, new long[0], new long[0]);
+        var state = new NumberingState(1, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
                 Network network = other.newNetwork();
                 StreamLog foreign = StreamLog.open(other)) {

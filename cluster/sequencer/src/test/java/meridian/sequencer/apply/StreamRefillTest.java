@@ -18,6 +18,7 @@ import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.stream.block.BlockBuilder;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.BlockRing;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Standing;
@@ -56,7 +57,8 @@ class StreamRefillTest {
             StreamLog soundLog = StreamLog.open(sound);
             soundLog.restartAfter(SOUND_START, 7);
             extend(soundLog, CHECKPOINT, 0);
-            var target = new NumberingState(CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0]);
+            var target = new NumberingState(
+                    CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
 
             try (StreamRefill refill = new StreamRefill(empty, network, log, target)) {
                 serve(foreign, StreamLog.open(foreign));
@@ -96,7 +98,8 @@ class StreamRefillTest {
             StreamLog soundLog = StreamLog.open(sound);
             soundLog.restartAfter(SOUND_START, 7);
             extend(soundLog, CHECKPOINT, 0);
-            var target = new NumberingState(CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0]);
+            var target = new NumberingState(
+                    CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
             try (StreamLog log = openWithNoBackground(empty, archive);
                     StreamRefill refill = new StreamRefill(empty, network, log, target)) {
                 run(refill, network, log, () -> log.lastSequence() == FOREIGN_END);

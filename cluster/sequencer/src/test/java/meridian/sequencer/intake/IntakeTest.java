@@ -19,6 +19,7 @@ import meridian.protocol.RecordKind;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
+import meridian.sequencer.numbering.TimelineStart;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.ingress.Batch;
@@ -274,5 +275,10 @@ class IntakeTest implements ReplicatedLog {
     @Override
     public long committedIndex() {
         return committed - 1;
+    }
+
+    @Override
+    public TimelineStart timelineToBegin() {
+        return null;
     }
 }

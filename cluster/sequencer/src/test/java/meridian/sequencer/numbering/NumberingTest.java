@@ -12,11 +12,14 @@ import java.util.List;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
+import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.ingress.Batch;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -168,6 +171,42 @@ class NumberingTest {
 
         assertThat(apply(false, 0, batch(6L << 54, 1, request(1, 1)))).isEmpty();
         assertThat(apply(false, 0, batch(5L << 54, 2, request(1, 1)))).containsExactly("2 REQUEST 7 #1");
+    }
+
+    @Test
+    void aTimelineBeginsWithARecordOfItsOwnAndEveryBlockNamesIt() {
+        assertThat(begin(11, false)).isEqualTo("1: 11 after 0, Founded in 99");
+        apply(login(0));
+        assertThat(block.timelineId()).isEqualTo(11);
+        assertThat(begin(12, false)).isEqualTo("3: 12 after 11, ColdStart in 99");
+        assertThat(begin(13, true)).isEqualTo("4: 13 after 12, RecordsGivenUp in 99");
+
+        numbering = new Numbering(numbering.state());
+        apply(request(1, 1));
+
+        assertThat(block.timelineId()).isEqualTo(13);
+        assertThat(numbering.timelines().idAt(2)).isEqualTo(11);
+    }
+
+    @Test
+    void noNodeCanBeginATimeline() {
+        DirectBuffer forged = new TimelineStart(11, 99, false).message(0, 0);
+        Batch batch = batch(1, 1, new Input(SERVICE, 0, 0, 0));
+        batch.add(SERVICE, 30, 0, 0, forged, 0, forged.capacity());
+
+        assertThat(apply(false, 0, batch)).isEmpty();
+    }
+
+    private String begin(long timelineId, boolean recordsGivenUp) {
+        block = numbering.apply(
+                new UnsafeBuffer(Entry.beginning(new TimelineStart(timelineId, 99, recordsGivenUp), 0)));
+        assertThat(block.count()).isOne();
+        assertThat(block.timelineId()).isEqualTo(timelineId);
+        var started = new TimelineStartedDecoder()
+                .wrapAndApplyHeader(
+                        block.buffer(), Block.HEADER_BYTES + Block.RECORD_HEADER_BYTES, new MessageHeaderDecoder());
+        return block.firstSequence() + ": " + started.timelineId() + " after " + started.parentId() + ", "
+                + started.cause() + " in " + started.clusterId();
     }
 
     private static Input login(int replacedEpoch) {

@@ -18,6 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Block {
     public static final int HEADER_BYTES = 52;
     public static final int RECORD_HEADER_BYTES = 7;
+    public static final int TRAILER_BYTES = 8;
     public static final int MAX_BYTES = Miniature.size(2 << 20, 8 << 10);
 
     /** What the first block of a sequence follows. */
@@ -99,6 +100,11 @@ public final class Block {
 
     public int count() {
         return buffer.getInt(offset + COUNT, LITTLE_ENDIAN);
+    }
+
+    /** It follows the last record, so a header alone does not have it. */
+    public long timelineId() {
+        return buffer.getLong(offset + length() - TRAILER_BYTES, LITTLE_ENDIAN);
     }
 
     public boolean contains(long sequence) {

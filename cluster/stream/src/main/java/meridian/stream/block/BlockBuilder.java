@@ -14,6 +14,13 @@ public final class BlockBuilder {
     private final Block block = new Block();
     private int length = Block.HEADER_BYTES;
     private int count;
+    private long timelineId = Timelines.NO_ID;
+
+    /** Holds for every block that is finished from now on. */
+    public BlockBuilder inTimeline(long id) {
+        timelineId = id;
+        return this;
+    }
 
     public BlockBuilder begin(long firstSequence, long previousDigest) {
         buffer.putLong(Block.FIRST_SEQUENCE, firstSequence, LITTLE_ENDIAN);
@@ -24,7 +31,8 @@ public final class BlockBuilder {
     }
 
     public BlockBuilder add(RecordKind kind, int writerId, DirectBuffer payload, int offset, int payloadLength) {
-        if (payloadLength > MAX_PAYLOAD_BYTES || length + Block.RECORD_HEADER_BYTES + payloadLength > Block.MAX_BYTES) {
+        if (payloadLength > MAX_PAYLOAD_BYTES
+                || length + Block.RECORD_HEADER_BYTES + payloadLength > Block.MAX_BYTES - Block.TRAILER_BYTES) {
             throw new IllegalArgumentException(payloadLength + " more bytes do not fit a block of " + length);
         }
         buffer.putShort(length, (short) payloadLength, LITTLE_ENDIAN);
@@ -48,7 +56,8 @@ public final class BlockBuilder {
         if (count == 0) {
             throw new IllegalStateException("a block has at least one record");
         }
-        buffer.putInt(Block.LENGTH, length, LITTLE_ENDIAN);
+        buffer.putLong(length, timelineId, LITTLE_ENDIAN);
+        buffer.putInt(Block.LENGTH, length + Block.TRAILER_BYTES, LITTLE_ENDIAN);
         buffer.putLong(Block.TIME, timeNanos, LITTLE_ENDIAN);
         buffer.putLong(Block.RETAIN_FROM, retainFrom, LITTLE_ENDIAN);
         buffer.putInt(Block.COUNT, count, LITTLE_ENDIAN);
