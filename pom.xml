@@ -32,6 +32,7 @@
     <module>frontend/queries</module>
     <module>frontend/clearing</module>
     <module>clients/java</module>
+    <module>apps/migration</module>
     <module>apps/operator</module>
     <module>testing/simulator</module>
     <module>testing/reference</module>

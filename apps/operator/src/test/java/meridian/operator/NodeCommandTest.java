@@ -73,10 +73,11 @@ class NodeCommandTest {
                     .contains(node.directory() + " holds '" + written + "'", "release 0.1.0");
             assertThat(node.directory().toFile().list()).containsExactly(written);
 
-            for (String earlierOrLater : new String[] {"2", "3", "4", "5", "7"}) {
+            for (String earlierOrLater : new String[] {"2", "3", "4", "5", "8", "6"}) {
                 Files.writeString(node.directory().resolve("format"), earlierOrLater + "\n");
                 assertThat(refusal(file, node.name())).contains("data format '" + earlierOrLater + "'");
             }
+            assertThat(refusal(file, node.name())).contains("'meridian migrate'");
         }
     }
 

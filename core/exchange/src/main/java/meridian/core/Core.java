@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import meridian.core.admin.Administration;
 import meridian.core.rules.RuleVersions;
 import meridian.core.snapshot.FrozenState;
+import meridian.core.snapshot.NamedTables;
 import meridian.core.snapshot.Snapshot;
 import meridian.core.state.State;
 import meridian.core.store.Damage;
@@ -196,7 +197,23 @@ public final class Core extends ExchangeView implements RecordHandler {
      */
     public static Core readSnapshot(InputStream in, OutputHandler handler) throws IOException {
         State state = new State();
-        Core core = new Core(state, Snapshot.read(state.store, in), handler);
+        return restored(state, Snapshot.read(state.store, in), handler);
+    }
+
+    /** For a migration: the source has every table and column that {@link #writeTables} would give. */
+    public static Core of(NamedTables.Source tables, long chainValue, OutputHandler handler) {
+        State state = new State();
+        NamedTables.read(state.store, tables);
+        return restored(state, chainValue, handler);
+    }
+
+    /** Hands over what a snapshot would hold, secrets included. */
+    public void writeTables(NamedTables.Sink tables) {
+        NamedTables.write(state.store, tables);
+    }
+
+    private static Core restored(State state, long chainValue, OutputHandler handler) {
+        Core core = new Core(state, chainValue, handler);
         core.trading.margin().refreshAll();
         core.recentStarts().findHolders();
         core.recentStarts().onTimePassed(Long.MAX_VALUE, core.timeNanos());

@@ -46,7 +46,7 @@ public final class ClusterOption {
         return LocalCluster.attach(directory, node -> new Launch(Distribution.current(), List.of(), false, true));
     }
 
-    private Path existingFile() {
+    public Path existingFile() {
         if (!Files.exists(file())) {
             throw new OperatorException(
                     "there is no cluster at " + path + "; start one with 'meridian up', or name one with --cluster");

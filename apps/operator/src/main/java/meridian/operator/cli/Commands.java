@@ -11,6 +11,7 @@ import meridian.operator.cli.nodes.AcceptStateCommand;
 import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
 import meridian.operator.cli.nodes.KeysCommand;
+import meridian.operator.cli.nodes.MigrateCommand;
 import meridian.operator.cli.nodes.NodeCommand;
 import meridian.operator.cli.nodes.ReaddressCommand;
 import meridian.operator.cli.nodes.SequencerCommands;
@@ -76,7 +77,8 @@ public final class Commands {
                             UpgradeCommands.AwaitReady.class,
                             RehearseCommand.class,
                             RulesCommands.Activate.class,
-                            RulesCommands.Rollback.class)),
+                            RulesCommands.Rollback.class,
+                            MigrateCommand.class)),
             new Group(
                     "Run the cluster",
                     List.of(

@@ -6,6 +6,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.migration.Migration;
 import meridian.operator.OperatorException;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
@@ -47,6 +48,7 @@ record ClusterFiles(Path directory, ClusterConfig config) {
         List<Path> paths = new ArrayList<>();
         config.nodes().forEach(node -> paths.add(node.directory()));
         config.keys().ifPresent(keys -> paths.add(keys.directory()));
+        paths.addAll(Migration.filesBeside(file));
         paths.addAll(List.of(directory.resolve("logs"), Passwords.beside(file).file(), directory.resolve("run"), file));
         return paths;
     }

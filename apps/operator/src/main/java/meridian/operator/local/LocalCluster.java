@@ -25,6 +25,7 @@ import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.FreePorts;
+import meridian.platform.disk.DirectoryInUse;
 import meridian.protocol.Credential;
 
 /**

@@ -15,7 +15,12 @@ import meridian.platform.config.ConfigException;
  */
 public final class DataFormat {
     /** Release 0.1.0, which wrote no marker, counts as 1. History in formats 2 to 5 was made under other rules for prices and margin. */
-    private static final String CURRENT = "6";
+    public static final String CURRENT = "7";
+
+    /** Holds the new files of a migration until the last of them is in its place. */
+    public static final String MIGRATING = "format-" + CURRENT + ".new";
+
+    private static final String MIGRATABLE = "6";
 
     private static final String MARKER = "format";
     private static final String SET_ASIDE = "damaged-";
@@ -31,8 +36,16 @@ public final class DataFormat {
      */
     public static void check(Path directory) throws IOException {
         Path marker = directory.resolve(MARKER);
+        if (Files.exists(directory.resolve(MIGRATING))) {
+            throw new ConfigException("the migration of " + directory + " is unfinished. Run 'meridian migrate' again");
+        }
         if (Files.exists(marker)) {
             String format = read(marker);
+            if (format.equals(MIGRATABLE)) {
+                throw new ConfigException(
+                        directory + " is in data format '" + format + "', of the release before this one."
+                                + " Stop the whole cluster, and carry its data over with 'meridian migrate'");
+            }
             if (!format.equals(CURRENT) && !isDamaged(directory)) {
                 throw refusal(directory, "is in data format '" + format + "', and this release reads only " + CURRENT);
             }

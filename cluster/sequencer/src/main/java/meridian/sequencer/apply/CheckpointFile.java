@@ -13,6 +13,8 @@ import meridian.stream.log.StreamLog;
  * go back to its own and trust a peer's. One thread at a time saves; any may read.
  */
 public final class CheckpointFile {
+    static final String NAME = "checkpoint";
+
     private final Path path;
     private final StreamLog stream;
     private volatile Saved saved = new Saved(Checkpoint.NONE, new byte[0]);
@@ -22,7 +24,7 @@ public final class CheckpointFile {
     /** A damaged file counts as none, which has the member rebuilt from its peers. */
     public CheckpointFile(Node node, StreamLog stream) throws IOException {
         this.stream = stream;
-        path = node.config().directory().resolve("checkpoint");
+        path = node.config().directory().resolve(NAME);
         if (Files.exists(path)) {
             byte[] bytes = Files.readAllBytes(path);
             try {

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
@@ -53,13 +54,22 @@ final class RaftFiles {
 
     RaftFiles(Node node) throws IOException {
         Path nodeDirectory = node.config().directory();
-        groupId =
-                RaftGroupId.valueOf(UUID.nameUUIDFromBytes(node.cluster().name().getBytes(StandardCharsets.UTF_8)));
+        groupId = groupIdOf(node.cluster());
         root = nodeDirectory.resolve("raft");
-        current = root.resolve(groupId.getUuid().toString()).resolve("current");
+        current = groupDirectory(nodeDirectory, node.cluster()).resolve("current");
         spent = nodeDirectory.resolve("raft-spent");
         spares = new SpareFiles(nodeDirectory.resolve("raft-spare"), MOST_SPARES);
         lostMark = nodeDirectory.resolve("raft-lost");
+    }
+
+    private static RaftGroupId groupIdOf(ClusterConfig cluster) {
+        return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(cluster.name().getBytes(StandardCharsets.UTF_8)));
+    }
+
+    static Path groupDirectory(Path nodeDirectory, ClusterConfig cluster) {
+        return nodeDirectory
+                .resolve("raft")
+                .resolve(groupIdOf(cluster).getUuid().toString());
     }
 
     RaftGroupId groupId() {

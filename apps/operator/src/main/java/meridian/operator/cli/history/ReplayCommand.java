@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
+import meridian.operator.history.MigratedRecords;
 import meridian.operator.history.OrderTrail;
 import meridian.operator.history.Past;
 import meridian.operator.history.StateListing;
@@ -53,7 +54,8 @@ public final class ReplayCommand extends ClusterCommand {
     @Option(
             names = "--files",
             paramLabel = "DIR",
-            description = "Print from stream files, such as an archive, instead of the cluster.")
+            description =
+                    "Print from stream files, such as an archive or a migrated node's format-6, instead of the cluster.")
     private Path files;
 
     @Override
@@ -64,7 +66,12 @@ public final class ReplayCommand extends ClusterCommand {
             if (outputs || orderId != null || states != null) {
                 throw new OperatorException("--files shows only the records, so not with --outputs, --order or --diff");
             }
-            SegmentReader.replay(files, from == null ? 1 : from, to == null ? Long.MAX_VALUE : to, shown);
+            long first = from == null ? 1 : from;
+            if (MigratedRecords.areIn(files)) {
+                new MigratedRecords(List.of(files)).read(first, to == null ? Long.MAX_VALUE : to, shown);
+            } else {
+                SegmentReader.replay(files, first, to == null ? Long.MAX_VALUE : to, shown);
+            }
             return 0;
         }
         try (Past past = new Past(target.cluster())) {
@@ -75,7 +82,10 @@ public final class ReplayCommand extends ClusterCommand {
                 boolean finished = new OrderTrail(transcript, orderId).follow(past, last);
                 out().println(finished ? "The order is finished." : "The order is still open at " + last + ".");
             } else if (actions) {
-                past.read(from == null ? past.oldest() : from, last, shown);
+                MigratedRecords migrated = MigratedRecords.of(target.cluster().config());
+                long first = from == null ? Math.min(migrated.oldest(), past.oldest()) : from;
+                long next = migrated.read(first, last, shown);
+                past.read(from == null ? Math.max(next, past.oldest()) : next, last, shown);
             } else {
                 printRange(past, from == null ? Math.max(1, last - DEFAULT_RECORDS + 1) : from, last, transcript);
             }
@@ -83,9 +93,9 @@ public final class ReplayCommand extends ClusterCommand {
         return 0;
     }
 
-    private void printRange(Past past, long first, long last, Transcript transcript) {
+    private void printRange(Past past, long first, long last, Transcript transcript) throws IOException {
         if (!outputs) {
-            past.read(first, last, transcript);
+            past.read(MigratedRecords.of(target.cluster().config()).read(first, last, transcript), last, transcript);
             return;
         }
         Core core = past.coreAt(first - 1, transcript);

@@ -1,5 +1,6 @@
 package meridian.operator.cli.nodes;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.FreePorts;
+import meridian.platform.disk.DataFormat;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -99,7 +101,7 @@ public final class UpCommand extends ClusterCommand {
     private boolean traders;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (!target.file().endsWith(LocalCluster.CLUSTER_FILE)) {
             throw new OperatorException(
                     "'up' takes a directory, and writes its own cluster file; 'node' runs one of yours");
@@ -124,12 +126,15 @@ public final class UpCommand extends ClusterCommand {
         }
     }
 
-    private LocalCluster resume() {
+    private LocalCluster resume() throws IOException {
         LocalCluster cluster = target.localCluster();
         List<NodeConfig> running = cluster.running();
         List<NodeConfig> stopped = cluster.config().nodes().stream()
                 .filter(node -> !running.contains(node))
                 .toList();
+        for (NodeConfig node : stopped) {
+            DataFormat.check(node.directory()); // Otherwise it would be started again on the release that it last ran.
+        }
         out().printf("%d nodes are running; starting %d.%n", running.size(), stopped.size());
         stopped.forEach(node -> cluster.start(node.name()));
         cluster.awaitReady(START_TIMEOUT);

@@ -1,4 +1,4 @@
-package meridian.operator.local;
+package meridian.platform.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +35,7 @@ public final class DirectoryInUse {
         }
     }
 
-    static boolean isMarked(Path directory) {
+    public static boolean isMarked(Path directory) {
         try (FileChannel file = FileChannel.open(directory.resolve(FILE), StandardOpenOption.WRITE)) {
             return file.tryLock() == null;
         } catch (OverlappingFileLockException byThisProcess) {

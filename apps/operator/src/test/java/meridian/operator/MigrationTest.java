@@ -1,0 +1,142 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import meridian.migration.FileTrees;
+import meridian.migration.format6.OldNode;
+import meridian.operator.local.Directories;
+import meridian.operator.local.StartRecords;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clusters that the old release really ran are migrated, while its clients wait to go on. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MigrationTest {
+    @TempDir
+    Path home;
+
+    @Test
+    void aClusterThatWasKilledUnderLoadGoesOnWithAllThatItHadAcknowledged() throws IOException {
+        Path directory = home.resolve("venue");
+        try (OldCluster old = new OldCluster(directory)) {
+            old.run(
+                    "up --base-port 0 --set SEGMENT_MB=1,SNAPSHOT_EVERY_MESSAGES=10000,RETAIN_MESSAGES=20000,ARCHIVE_STREAM=1");
+            old.startClients(80_000);
+            String firstRecords = old.run("replay --to 200 --files " + directory.resolve("relay-1/stream-archive"));
+            long heard = old.killUnderLoad();
+
+            assertThat(Shell.on(directory, "up").output()).contains("'meridian migrate'");
+            assertThat(Shell.on(directory, "node relay-1").output()).contains("'meridian migrate'");
+            assertThat(Shell.succeed(directory, "migrate"))
+                    .contains("The cluster is migrated")
+                    .doesNotContain("lost");
+            assertThat(Shell.succeed(directory, "migrate")).contains("already");
+            Shell.succeed(directory, "up");
+
+            old.letClientsCheck();
+            assertThat(Shell.succeed(directory, "replay --from 1 --to 200")
+                            .lines()
+                            .map(MigrationTest::withoutFields))
+                    .containsExactlyElementsOf(firstRecords
+                            .lines()
+                            .map(MigrationTest::withoutFields)
+                            .toList());
+            assertThat(Shell.succeed(directory, "replay --from 1 --to " + (heard + 1_000))
+                            .lines()
+                            .map(MigrationTest::number)
+                            .toList())
+                    .isEqualTo(LongStream.rangeClosed(1, heard + 1_000).boxed().toList());
+            assertThat(Shell.succeed(
+                            directory, "replay --from " + heard + " --files " + directory.resolve("relay-2/format-6")))
+                    .startsWith(heard + "  ");
+            assertThat(Shell.on(directory, "migrate --undo").output()).contains("still running");
+
+            Shell.succeed(directory, "down");
+            Directories.delete(directory.resolve("sequencer-2"));
+            Directories.delete(directory.resolve("relay-1"));
+            Directories.delete(directory.resolve("risk-1"));
+            Shell.succeed(directory, "up");
+            assertThat(Shell.succeed(directory, "order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
+            assertThat(Shell.succeed(directory, "order buy 0.01 BTC-PERP")).containsIgnoringCase("filled");
+            Shell.succeed(directory, "hashes");
+            assertNobodyWasFenced(directory);
+            Shell.succeed(directory, "down --erase");
+            assertThat(directory).doesNotExist();
+        }
+    }
+
+    /** It follows docs/runbooks/migration.md, with copies of directories in place of rsync. */
+    @Test
+    void nodesOnSeparateMachinesAreMigratedThroughCopiesAndCanGoBack() throws IOException {
+        Path directory = home.resolve("venue");
+        Path file = directory.resolve("cluster.toml");
+        Path copies = home.resolve("copies");
+        try (OldCluster old = new OldCluster(directory)) {
+            old.run("up --base-port 0 --tls");
+            old.startClients(2_000);
+            old.run("down");
+            old.killUnderLoad();
+            String oldFile = Files.readString(file);
+            List<OldNode> nodes = OldNode.listedIn(file);
+
+            for (OldNode node : nodes) {
+                if (!node.isFrontEnd()) {
+                    FileTrees.copy(node.directory(), copies.resolve(node.name()));
+                }
+            }
+            Shell.succeed(directory, "migrate --copies " + copies + " --old-release " + OldCluster.release());
+            for (OldNode node : nodes) {
+                FileTrees.copy(
+                        copies.resolve(node.name()).resolve("format-7.new"),
+                        node.directory().resolve("format-7.new"));
+                assertThat(Shell.run(
+                                        "migrate",
+                                        "--node-directory",
+                                        node.directory().toString())
+                                .output())
+                        .contains("this release's format, as " + node.name());
+            }
+            Files.copy(copies.resolve("cluster.toml.format-7.new"), file, StandardCopyOption.REPLACE_EXISTING);
+            new StartRecords(file).forget();
+            Shell.succeed(directory, "up");
+            old.letClientsCheck();
+            assertNobodyWasFenced(directory);
+            Shell.succeed(directory, "down");
+
+            assertThat(Shell.on(directory, "migrate --undo").output()).contains("--lose-new-records");
+            for (OldNode node : nodes) {
+                Shell.succeed(directory, "migrate --undo --lose-new-records --node-directory " + node.directory());
+            }
+            assertThat(directory.resolve("sequencer-1").toFile().list())
+                    .anyMatch(name -> name.startsWith("format-7.undone-"));
+            Files.writeString(file, oldFile);
+            new StartRecords(file).forget();
+            old.run("up");
+            assertThat(old.run("order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
+            old.run("down");
+        }
+    }
+
+    private static void assertNobodyWasFenced(Path directory) throws IOException {
+        for (Path log : FileTrees.list(directory.resolve("logs"))) {
+            assertThat(Files.readString(log)).as(log.toString()).doesNotContain("fenced", "diverged", "other_history");
+        }
+    }
+
+    /** A later schema may show more fields. */
+    private static String withoutFields(String record) {
+        return record.replaceAll(" \\w+=.*", "");
+    }
+
+    private static long number(String record) {
+        return Long.parseLong(record.substring(0, record.indexOf(' ')));
+    }
+}

@@ -1,0 +1,28 @@
+package meridian.sequencer.apply;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import meridian.platform.ClusterConfig;
+import meridian.platform.disk.SharedDisk;
+import meridian.sequencer.numbering.NumberingState;
+import meridian.sequencer.raft.EmptyLog;
+import meridian.sequencer.rejoin.Membership;
+import meridian.sequencer.rejoin.Position;
+
+/** The files of a voter that takes over a history which ended elsewhere, as after a migration. */
+public final class InitialFiles {
+    private static final Position START = new Position(1, 1);
+
+    private InitialFiles() {}
+
+    /** Writes them into an empty directory, and returns the state as read back. Every voter must be given the same. */
+    public static NumberingState write(
+            Path nodeDirectory, ClusterConfig cluster, List<Integer> voters, NumberingState state) throws IOException {
+        Path file = nodeDirectory.resolve(CheckpointFile.NAME);
+        SharedDisk.replace(file, new Checkpoint(START, Membership.of(voters), state).encode());
+        EmptyLog.write(nodeDirectory, cluster, START.term());
+        return Checkpoint.decode(Files.readAllBytes(file)).state();
+    }
+}

@@ -1,0 +1,23 @@
+package meridian.sequencer.numbering;
+
+import java.util.List;
+
+/** What {@link Numbering} must remember of a session for life. */
+public record SessionNumbers(int sessionId, long epoch, boolean loggedIn, long lastClientOrderId) {
+    /** No node has the ID 0, so such a login takes no requests. Its process has ended, and the client will log in again. */
+    private static final long HELD_BY_NOBODY = 1;
+
+    /** The state after a record, when every submitter has ended. The stream holds nothing up to there. */
+    public static NumberingState stateOf(List<SessionNumbers> sessions, long sequence, long digest, long timeNanos) {
+        Table table = new Table(new long[0]);
+        for (SessionNumbers session : sessions) {
+            table.set(
+                    table.add(session.sessionId),
+                    session.epoch << 1 | (session.loggedIn ? 1 : 0),
+                    session.lastClientOrderId,
+                    HELD_BY_NOBODY);
+        }
+        return new NumberingState(
+                sequence, digest, timeNanos, sequence + 1, digest, table.hash(), table.copyOfCells(), new long[0]);
+    }
+}

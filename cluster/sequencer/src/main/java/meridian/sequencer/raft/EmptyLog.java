@@ -1,0 +1,24 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import meridian.platform.ClusterConfig;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.SizeInBytes;
+
+/** A Raft log with no entries that has lost none either, for a member whose checkpoint holds all of history. */
+public final class EmptyLog {
+    private EmptyLog() {}
+
+    /** For a node that is not running. The caller forces the files to the disk. */
+    public static void write(Path nodeDirectory, ClusterConfig cluster, long term) throws IOException {
+        try (RaftStorage storage = RaftStorage.newBuilder()
+                .setDirectory(RaftFiles.groupDirectory(nodeDirectory, cluster).toFile())
+                .setOption(RaftStorage.StartupOption.FORMAT)
+                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+                .build()) {
+            storage.initialize();
+            storage.getMetadataFile().persist(org.apache.ratis.server.storage.RaftStorageMetadata.valueOf(term, null));
+        }
+    }
+}
