@@ -1,6 +1,7 @@
 package meridian.sequencer.numbering;
 
 import java.util.List;
+import meridian.stream.block.Timelines;
 
 /** What {@link Numbering} must remember of a session for life. */
 public record SessionNumbers(int sessionId, long epoch, boolean loggedIn, long lastClientOrderId) {
@@ -18,6 +19,14 @@ public record SessionNumbers(int sessionId, long epoch, boolean loggedIn, long l
                     HELD_BY_NOBODY);
         }
         return new NumberingState(
-                sequence, digest, timeNanos, sequence + 1, digest, table.hash(), table.copyOfCells(), new long[0]);
+                sequence,
+                digest,
+                timeNanos,
+                sequence + 1,
+                digest,
+                table.hash(),
+                table.copyOfCells(),
+                new long[0],
+                Timelines.NONE);
     }
 }
