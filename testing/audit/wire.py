@@ -87,8 +87,10 @@ FEED_MESSAGES = (InstrumentUpdate, BookOrderAdded, BookOrderReduced, BookTrade)
 
 # These two never travel as SBE. They are here to read `meridian replay`.
 ClearingFill = message(180, "ClearingFill", """sequence time executionId accountId sessionId orderId orderRef
-    instrumentId side liquidity price quantity openQuantity filledQuantity filledValue fee sinceLastReport""")
-ClearingNumberReserved = message(181, "ClearingNumberReserved", "sequence time token sinceLastReport")
+    instrumentId side liquidity price quantity openQuantity filledQuantity filledValue fee sinceLastReport
+    reportNumber""")
+ClearingNumberReserved = message(181, "ClearingNumberReserved", "sequence time token sinceLastReport reportNumber")
+ClearingLogonAnswered = message(182, "ClearingLogonAnswered", "sequence time token sinceLastReport reportNumber")
 
 
 def encode(value):

@@ -11,6 +11,7 @@
     </composite>
     <type name="Symbol" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
     <type name="OperatorName" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
+    <type name="CompId" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
     <type name="ActionText" primitiveType="char" length="512" characterEncoding="US-ASCII"/>
     <type name="CredentialBytes" primitiveType="uint8" length="48" description="A 16-byte salt, then SHA-256 of salt and password"/>
     <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
@@ -122,6 +123,7 @@
       <validValue name="VenueShortfall">40</validValue>
       <validValue name="CancelUnfinished">41</validValue>
       <validValue name="Overloaded">42</validValue>
+      <validValue name="TooManySessions">48</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -235,6 +237,18 @@
     <field name="credential" id="8" type="CredentialBytes"/>
     <field name="firmBps" id="9" type="int16"/>
   </sbe:message>
+  <sbe:message name="OpenClearingSession" id="36" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="firmId" id="3" type="int32"/>
+    <field name="senderCompId" id="4" type="CompId"/>
+    <field name="credential" id="5" type="CredentialBytes"/>
+  </sbe:message>
+  <sbe:message name="SetSenderCompId" id="37" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="senderCompId" id="3" type="CompId"/>
+  </sbe:message>
   <sbe:message name="ChangeCredential" id="24">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="sessionId" id="2" type="int32"/>
@@ -329,6 +343,22 @@
   <sbe:message name="ReserveClearingNumber" id="66">
     <field name="sessionId" id="1" type="int32"/>
     <field name="token" id="2" type="int64"/>
+    <field name="logon" id="3" type="int64" sinceVersion="3"/>
+    <field name="received" id="4" type="int64" sinceVersion="3"/>
+  </sbe:message>
+  <!-- These two begin as a ReserveClearingNumber does. -->
+  <sbe:message name="ClearingLogon" id="75" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="token" id="2" type="int64"/>
+    <field name="msgSeqNum" id="3" type="int64"/>
+    <field name="fixesCompId" id="4" type="Flag"/>
+    <field name="senderCompId" id="5" type="CompId"/>
+  </sbe:message>
+  <sbe:message name="ClearingResume" id="76" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="token" id="2" type="int64"/>
+    <field name="logon" id="3" type="int64"/>
+    <field name="expected" id="4" type="int64"/>
   </sbe:message>
   <sbe:message name="NodeAction" id="67">
     <field name="requestedAt" id="1" type="int64"/>
@@ -502,12 +532,27 @@
     <field name="filledValue" id="15" type="int64"/>
     <field name="fee" id="16" type="int64"/>
     <field name="sinceLastReport" id="17" type="int64" sinceVersion="2"/>
+    <field name="reportNumber" id="18" type="int64" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="ClearingNumberReserved" id="181">
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
     <field name="token" id="3" type="int64"/>
     <field name="sinceLastReport" id="4" type="int64" sinceVersion="2"/>
+    <field name="reportNumber" id="5" type="int64" sinceVersion="3"/>
+  </sbe:message>
+  <!-- It begins as a ClearingNumberReserved does. -->
+  <sbe:message name="ClearingLogonAnswered" id="182" sinceVersion="3">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="token" id="3" type="int64"/>
+    <field name="sinceLastReport" id="4" type="int64"/>
+    <field name="reportNumber" id="5" type="int64"/>
+    <field name="received" id="6" type="int64"/>
+    <field name="resumeLimit" id="7" type="int64"/>
+    <field name="reportsKept" id="8" type="int64"/>
+    <field name="accepted" id="9" type="Flag"/>
+    <field name="senderCompId" id="10" type="CompId"/>
   </sbe:message>
 
   <!-- Subscribing to market data: docs/market-data.md. -->

@@ -56,7 +56,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         this.trading = Trading.of(state, margin, output);
         this.admin = Administration.of(state, margin, trading, output);
         this.requests = new Requests(input, state, trading, admin, output.responses());
-        this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations(), output.clearing());
+        this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations());
         this.timelineChange = new TimelineChange(input, state, trading);
     }
 

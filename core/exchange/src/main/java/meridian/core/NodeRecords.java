@@ -4,8 +4,9 @@ import meridian.core.admin.Administration;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
 import meridian.core.trading.Liquidations;
-import meridian.core.wire.ClearingReports;
 import meridian.core.wire.Input;
+import meridian.protocol.sbe.ClearingLogonDecoder;
+import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.FenceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
@@ -23,7 +24,6 @@ final class NodeRecords {
     private final State state;
     private final Administration admin;
     private final Liquidations liquidations;
-    private final ClearingReports clearing;
     private final LoginDecoder login;
     private final ProvenLoginDecoder proven;
     private final GenesisDecoder genesis;
@@ -32,13 +32,14 @@ final class NodeRecords {
     private final SnapshotMarkerDecoder marker;
     private final LiquidateDecoder liquidate;
     private final ReserveClearingNumberDecoder reserve;
+    private final ClearingLogonDecoder clearingLogon;
+    private final ClearingResumeDecoder clearingResume;
 
-    NodeRecords(Input input, State state, Administration admin, Liquidations liquidations, ClearingReports clearing) {
+    NodeRecords(Input input, State state, Administration admin, Liquidations liquidations) {
         this.input = input;
         this.state = state;
         this.admin = admin;
         this.liquidations = liquidations;
-        this.clearing = clearing;
         recentStarts = new RecentStarts(state.logins);
         login = input.bind(new LoginDecoder()::wrap);
         proven = input.bind(new ProvenLoginDecoder()::wrap);
@@ -48,6 +49,8 @@ final class NodeRecords {
         marker = input.bind(new SnapshotMarkerDecoder()::wrap);
         liquidate = input.bind(new LiquidateDecoder()::wrap);
         reserve = input.bind(new ReserveClearingNumberDecoder()::wrap);
+        clearingLogon = input.bind(new ClearingLogonDecoder()::wrap);
+        clearingResume = input.bind(new ClearingResumeDecoder()::wrap);
     }
 
     void onLogin(int session) {
@@ -76,9 +79,12 @@ final class NodeRecords {
             state.fences.record(node, fence.firstDivergentSequence(), state.venue);
         } else if (input.isWhole(GenesisDecoder.TEMPLATE_ID, GenesisDecoder.BLOCK_LENGTH)) {
             admin.control().onGenesis(genesis);
-        } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)
-                && state.sessions.isClearing(reserve.sessionId())) {
-            clearing.numberReserved(reserve.sessionId(), reserve.token());
+        } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)) {
+            admin.firms().onReserveNumber(reserve);
+        } else if (input.isWhole(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.BLOCK_LENGTH)) {
+            admin.firms().onLogon(clearingLogon);
+        } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.BLOCK_LENGTH)) {
+            admin.firms().onResume(clearingResume);
         }
     }
 }

@@ -2,6 +2,7 @@ package meridian.core;
 
 import java.util.function.Function;
 import meridian.core.admin.Administration;
+import meridian.core.admin.ClearingFirms;
 import meridian.core.admin.Control;
 import meridian.core.admin.Markets;
 import meridian.core.admin.Members;
@@ -36,12 +37,14 @@ import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
+import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.WithdrawDecoder;
@@ -90,6 +93,7 @@ final class Requests {
         routeTraders(trading.entry(), trading.cancels(), trading.massCancels());
         routeMarkets(admin.markets());
         routeMembers(admin.members());
+        routeFirms(admin.firms());
         routeTreasury(admin.treasury());
         routeControl(admin.control());
         routeExtended(
@@ -227,6 +231,19 @@ final class Requests {
                 SetInstrumentStatusDecoder.BLOCK_LENGTH,
                 new SetInstrumentStatusDecoder()::wrap,
                 markets::onSetStatus);
+    }
+
+    private void routeFirms(ClearingFirms firms) {
+        operator(
+                OpenClearingSessionDecoder.TEMPLATE_ID,
+                OpenClearingSessionDecoder.BLOCK_LENGTH,
+                new OpenClearingSessionDecoder()::wrap,
+                firms::onOpenSession);
+        operator(
+                SetSenderCompIdDecoder.TEMPLATE_ID,
+                SetSenderCompIdDecoder.BLOCK_LENGTH,
+                new SetSenderCompIdDecoder()::wrap,
+                firms::onSetSenderCompId);
     }
 
     private void routeMembers(Members members) {

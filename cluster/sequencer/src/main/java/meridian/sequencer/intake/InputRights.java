@@ -9,6 +9,8 @@ import meridian.platform.net.LinkHandler;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ClearingLogonDecoder;
+import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -133,7 +135,9 @@ public final class InputRights implements LinkHandler {
             case NodeActionDecoder.TEMPLATE_ID -> true;
             case NodeAliveDecoder.TEMPLATE_ID ->
                 writer.isReplica() || (writer.has(NodeRole.ORDERS) && standsInNoWay(input));
-            case ReserveClearingNumberDecoder.TEMPLATE_ID ->
+            case ReserveClearingNumberDecoder.TEMPLATE_ID,
+                    ClearingLogonDecoder.TEMPLATE_ID,
+                    ClearingResumeDecoder.TEMPLATE_ID ->
                 writer.has(NodeRole.CLEARING) && checkReservation(writer, input);
             case LiquidateDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
             case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);

@@ -7,12 +7,18 @@ import meridian.core.wire.Output;
 
 /** The ways into the rules for operators and nodes. */
 public record Administration(
-        Markets markets, Members members, Treasury treasury, Control control, RuleSwitch ruleSwitch) {
+        Markets markets,
+        Members members,
+        ClearingFirms firms,
+        Treasury treasury,
+        Control control,
+        RuleSwitch ruleSwitch) {
     public static Administration of(State state, Margin margin, Trading trading, Output output) {
         Members members = new Members(state, trading.massCancels(), output.responses());
         return new Administration(
                 new Markets(state, output.feed()),
                 members,
+                new ClearingFirms(state, output.clearing()),
                 new Treasury(state, margin),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()));

@@ -4,6 +4,7 @@ import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
+import meridian.core.state.ClearingSession;
 import meridian.core.state.FeedPrices;
 import meridian.core.state.Footprint;
 import meridian.core.state.Logins;
@@ -41,6 +42,7 @@ public final class Members {
     private final FeedPrices feedPrices;
     private final Account account;
     private final Session session;
+    private final ClearingSession clearingSession;
     private final MassCancels cancels;
     private final Responses responses;
     private final byte[] credential = new byte[Credential.LENGTH];
@@ -53,6 +55,7 @@ public final class Members {
         this.feedPrices = state.feedPrices;
         this.account = new Account(accounts);
         this.session = new Session(sessions);
+        this.clearingSession = new ClearingSession(state.clearingSessions);
         this.cancels = cancels;
         this.responses = responses;
     }
@@ -72,7 +75,10 @@ public final class Members {
         if (!footprint.fitsAccount(request.accountId())) {
             return RejectReason.VenueFull;
         }
-        account.open(request.accountId(), request.clearingSessionId(), request.maxOpenOrders(), request.maxIcebergs());
+        int firm = request.clearingSessionId() == 0
+                ? 0
+                : clearingSession.moveTo(request.clearingSessionId()).firm();
+        account.open(request.accountId(), firm, request.maxOpenOrders(), request.maxIcebergs());
         return null;
     }
 

@@ -92,12 +92,13 @@ public final class Logins extends DenseTable {
         return getInt(session, GATEWAY_INCARNATION);
     }
 
-    public long lastReportNumber(int session) {
+    public long lastClearingNumber(int session) {
         return get(session, REPORTS);
     }
 
-    public long nextReportNumber(int session) {
-        return add(check(session), REPORTS, 1);
+    /** For after {@link #countSinceLastReport}, which checks the row. */
+    public long nextClearingNumber(int session) {
+        return add(session, REPORTS, 1);
     }
 
     /** Returns how many numbers before the next have gone to session messages since the last report, and counts the next. */

@@ -18,6 +18,7 @@ public final class State {
     public final Accounts accounts = store.add(new Accounts(store));
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));
+    public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));
     /** Accounts whose equity may have changed, other than by the marks, since the cover was last worked out. */
     public final AccountSet changed = new AccountSet(store);
 

@@ -9,6 +9,7 @@ import meridian.core.state.Account;
 import meridian.core.state.Accounts;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
+import meridian.core.state.ClearingSession;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Logins;
@@ -78,13 +79,23 @@ public abstract class ExchangeView {
             case RESPONSE -> session.find(key) ? session.lastResponseNumber() : 0;
             case FEED ->
                 state.instruments.exists(key) ? state.instruments.listed(key).lastFeedNumber() : 0;
-            case CLEARING -> state.logins.exists(key) ? state.logins.lastReportNumber(key) : 0;
+            case CLEARING -> state.logins.exists(key) ? state.logins.lastClearingNumber(key) : 0;
         };
     }
 
     /** Grows whenever this copy of the core sets a credential, or disables or enables a session. It means nothing to any other copy. */
     public final long credentialsSet() {
         return state.logins.credentialsSet();
+    }
+
+    /** The firm of a Clearing session, or null for any other ID. */
+    public final FirmView firmOf(int sessionId) {
+        if (!state.sessions.isClearing(sessionId)) {
+            return null;
+        }
+        ClearingSession row = new ClearingSession(state.clearingSessions);
+        int firm = row.find(sessionId) ? row.firm() : sessionId;
+        return new FirmView(firm, row.find(firm) ? row.lastReportNumber() : 0, lastNumber(Channel.CLEARING, firm));
     }
 
     public final SessionView session(int id) {

@@ -1,30 +1,38 @@
 package meridian.core.wire;
 
+import meridian.core.state.ClearingSession;
 import meridian.core.state.Execution;
 import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
 import meridian.protocol.sbe.ClearingFillEncoder;
+import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.Liquidity;
 
 /** What clearing firms are told. */
 public final class ClearingReports {
     private final Venue venue;
     private final Logins logins;
+    private final ClearingSession recipient;
     private final Outlet<ClearingFillEncoder> filled;
     private final Outlet<ClearingNumberReservedEncoder> reserved;
+    private final Outlet<ClearingLogonAnsweredEncoder> answered;
 
     ClearingReports(State state, Outlets outlets) {
         venue = state.venue;
         logins = state.logins;
+        recipient = new ClearingSession(state.clearingSessions);
         filled = outlets.open(new ClearingFillEncoder()::wrapAndApplyHeader, ClearingFillEncoder.BLOCK_LENGTH);
         reserved = outlets.open(
                 new ClearingNumberReservedEncoder()::wrapAndApplyHeader, ClearingNumberReservedEncoder.BLOCK_LENGTH);
+        answered = outlets.open(
+                new ClearingLogonAnsweredEncoder()::wrapAndApplyHeader, ClearingLogonAnsweredEncoder.BLOCK_LENGTH);
     }
 
-    public void filled(int clearingSession, Order order, Execution execution, Liquidity liquidity, long fee) {
+    public void filled(int firm, Order order, Execution execution, Liquidity liquidity, long fee) {
         filled.int64(ClearingFillEncoder.sequenceEncodingOffset(), venue.sequence())
                 .int64(ClearingFillEncoder.timeEncodingOffset(), venue.nowNanos())
                 .int64(ClearingFillEncoder.executionIdEncodingOffset(), execution.id())
@@ -40,20 +48,51 @@ public final class ClearingReports {
                 .int64(ClearingFillEncoder.openQuantityEncodingOffset(), order.open())
                 .int64(ClearingFillEncoder.filledQuantityEncodingOffset(), order.filled())
                 .int64(ClearingFillEncoder.filledValueEncodingOffset(), order.filledValue())
-                .int64(ClearingFillEncoder.feeEncodingOffset(), fee)
-                .int64(
-                        ClearingFillEncoder.sinceLastReportEncodingOffset(),
-                        logins.countSinceLastReport(clearingSession, true));
-        filled.send(clearingSession, logins.nextReportNumber(clearingSession));
+                .int64(ClearingFillEncoder.feeEncodingOffset(), fee);
+        report(firm, filled, ClearingFillEncoder.sinceLastReportEncodingOffset());
     }
 
     /** A negative token is for a report that is repeated. */
-    public void numberReserved(int clearingSession, long token) {
+    public void numberReserved(ClearingSession session, long token) {
         reserved.encoder
                 .sequence(venue.sequence())
                 .time(venue.nowNanos())
                 .token(token)
-                .sinceLastReport(logins.countSinceLastReport(clearingSession, token < 0));
-        reserved.send(clearingSession, logins.nextReportNumber(clearingSession));
+                .sinceLastReport(logins.countSinceLastReport(session.id(), false))
+                .reportNumber(recipient.moveTo(session.firm()).lastReportNumber());
+        reserved.send(session.id(), logins.nextClearingNumber(session.id()));
+    }
+
+    public void logonAnswered(ClearingSession session, long token, boolean accepted) {
+        answered.encoder
+                .sequence(venue.sequence())
+                .time(venue.nowNanos())
+                .token(token)
+                .sinceLastReport(logins.countSinceLastReport(session.id(), false))
+                .reportNumber(recipient.moveTo(session.firm()).lastReportNumber())
+                .received(session.received())
+                .resumeLimit(session.resumeLimit())
+                .reportsKept(session.reportsKept())
+                .accepted(accepted ? Flag.Yes : Flag.No)
+                .putSenderCompId(session.senderCompId(), 0);
+        answered.send(session.id(), logins.nextClearingNumber(session.id()));
+    }
+
+    /**
+     * Every kind of report goes out here: it takes the firm's next report number, and each of the firm's sessions gets a copy.
+     *
+     * @param sinceLastReportOffset of that field, which {@code reportNumber} must follow
+     */
+    private void report(int firm, Outlet<?> report, int sinceLastReportOffset) {
+        report.int64(sinceLastReportOffset + Long.BYTES, recipient.moveTo(firm).nextReportNumber());
+        while (true) {
+            int session = recipient.id();
+            report.int64(sinceLastReportOffset, logins.countSinceLastReport(session, true));
+            report.send(session, logins.nextClearingNumber(session));
+            if (recipient.nextOfFirm() == 0) {
+                return;
+            }
+            recipient.moveTo(recipient.nextOfFirm());
+        }
     }
 }

@@ -7,8 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import meridian.delivery.DeliveryReport;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.topics.Notations;
 import meridian.frontend.common.ClientConnection;
@@ -42,7 +40,6 @@ public final class Clearing extends FrontEnd {
     private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
     private final Ingress ingress;
-    private final DeliveryReport delivered;
     private final Int2ObjectHashMap<Firm> firms = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Notation> notations = new Int2ObjectHashMap<>();
     private final UnsafeBuffer request =
@@ -65,7 +62,6 @@ public final class Clearing extends FrontEnd {
                 network,
                 heartbeat());
         this.ingress = ingress;
-        delivered = new DeliveryReport(replicas(), clock().nanoTime());
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
         needsTickets = node.cluster().keys().isPresent();
         ticketsRenewedNanos = clock().nanoTime();
@@ -106,10 +102,6 @@ public final class Clearing extends FrontEnd {
                 reserve(firm, -number);
             }
         }
-        if (delivered.beginRound(nowNanos)) {
-            allFirms.forEach(firm -> firm.report(delivered));
-            delivered.send();
-        }
         if (needsTickets && nowNanos - ticketsRenewedNanos >= TICKET_INTERVAL_NANOS) {
             ticketsRenewedNanos = nowNanos;
             allFirms.forEach(firm -> firm.renewTicket(replicas()));
@@ -131,12 +123,6 @@ public final class Clearing extends FrontEnd {
             allFirms.add(firm);
         }
         return firm;
-    }
-
-    /** The next round may never come, if this process dies. */
-    void reportAtOnce(Consumer<DeliveryReport> news) {
-        news.accept(delivered);
-        delivered.send();
     }
 
     void onRejected(Firm firm, long msgSeqNum, boolean forGood) {

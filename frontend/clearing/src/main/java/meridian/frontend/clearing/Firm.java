@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import meridian.delivery.DeliveryReport;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
@@ -126,19 +125,6 @@ final class Firm {
                 onAdmitted(shown, verdict);
             }
         });
-    }
-
-    void onEngineSeen(int engine) {
-        if (enginesSeen.size() < MAX_ENGINES) {
-            enginesSeen.add(engine);
-        }
-    }
-
-    /** The engines come first, since an archive drops a report as soon as all those that it knows of have it. */
-    void report(DeliveryReport delivered) {
-        enginesSeen.forEach(engine -> delivered.add(sessionId, engine, 0, 0));
-        enginesSeen.clear();
-        connections.forEach(connection -> connection.report(delivered));
     }
 
     boolean mayReserve(long nowNanos) {

@@ -299,7 +299,6 @@ final class FixSession extends ClientConnection {
         boolean forItsTime = reject.has(Tag.SESSION_REJECT_REASON)
                 && reject.integer(Tag.SESSION_REJECT_REASON) == Fix.BAD_SENDING_TIME;
         hasRejected = true;
-        reports.onAnyReject();
         if (ofReport
                 && reject.has(Tag.REF_SEQ_NUM)
                 && reports.onRejected(reject.integer(Tag.REF_SEQ_NUM), forItsTime)) {

@@ -3,7 +3,6 @@ package meridian.frontend.clearing;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import meridian.delivery.DeliveryReport;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.platform.Clock;
@@ -39,7 +38,6 @@ final class ReportStream {
     private final FixWriter writer;
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
     private final Rejections rejections = new Rejections();
-    private final Receipts receipts;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ClearingFillDecoder fill = new ClearingFillDecoder();
     private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
@@ -107,13 +105,11 @@ final class ReportStream {
         this.clock = clearing.clock();
         this.firm = firm;
         this.logon = logon;
-        this.receipts = new Receipts(logon.lifelong());
         this.expected = logon.nextExpected() != 0 ? logon.nextExpected() : expected;
         this.writer = new FixWriter(Fix.VENUE, logon.compId());
         this.reservedAtNanos = clock.nanoTime() - RESERVATION_SPACING_NANOS;
         waiting.add(SessionMessage.logon(logon.heartbeatSeconds()));
         firm.connections.add(this);
-        firm.onEngineSeen(logon.engine());
     }
 
     void enqueue(SessionMessage message) {
@@ -139,7 +135,6 @@ final class ReportStream {
 
     /** New reports wait until the range has been sent again, so the client need not buffer them. 0 means no end. */
     void resend(long firstMsgSeqNum, long lastMsgSeqNum) {
-        receipts.onTrouble();
         long highestMsgSeqNum = highestSent - era.base();
         if (loggedOnInEarlierEra && !hasResent && firstMsgSeqNum < expected) {
             session.refuse("your numbers have been reset since your last Logon here: log on again");
@@ -159,7 +154,6 @@ final class ReportStream {
                 skippedFrom = from;
                 skippedThrough = sentFrom - 1;
                 sentFrom = from;
-                clearing.reportAtOnce(delivered -> delivered.addLack(firm.sessionId, logon.engine(), from));
             }
             skippedFrom = from <= skippedFrom ? Math.max(skippedFrom, end + 1) : skippedFrom;
             hasResent = true;
@@ -171,7 +165,6 @@ final class ReportStream {
     }
 
     void onHeartbeat(String testRequestId) {
-        receipts.onHeartbeat(testRequestId);
         if (reset == Reset.FIRM_TESTED && testRequestId.equals(BEFORE_RESET)) {
             reset = Reset.FIRM_READY;
             session.serveSoon();
@@ -193,7 +186,6 @@ final class ReportStream {
         }
         long number = era.base() + msgSeqNum;
         boolean hopeless = !forItsTime && rejections.isRepeat(number);
-        receipts.onRejected(rejections.original(number), hopeless || logon.lifelong());
         if (logon.lifelong()) {
             return false;
         }
@@ -213,7 +205,6 @@ final class ReportStream {
 
     private void onRejectLost(long original) {
         if (!rejections.hasRepeated(original) && rejections.onRejected(original) != 0) {
-            receipts.onRejected(original, false);
             clearing.onRejected(firm, original - Era.of(original).base(), false);
             repeat(original);
         }
@@ -222,15 +213,7 @@ final class ReportStream {
     /** The firm may leave before the repeat has its number, which is at least the next. */
     private void repeat(long original) {
         firm.repeat(original);
-        receipts.onRepeat(firm.stream().lastNumber() + 1, original);
         session.serveSoon();
-    }
-
-    /** The archives may have had a receipt for the report long ago, so this cannot wait for the next. */
-    private void reportNewRepeats() {
-        if (receipts.hasNewRepeats()) {
-            clearing.reportAtOnce(delivered -> receipts.reportRepeats(delivered, firm.sessionId, logon.engine()));
-        }
     }
 
     /** After a reset, number 1 is the Logon that made it. */
@@ -266,7 +249,6 @@ final class ReportStream {
             answerLogon(cursor.next());
         }
         int sent = started() ? sendSome(nowNanos) : 0;
-        reportNewRepeats();
         if (started() && session.isServed() && !firm.hasManyToRepeat()) {
             resentRejects.poll(nowNanos);
         }
@@ -277,30 +259,6 @@ final class ReportStream {
         return sent;
     }
 
-    /** Reports the last receipt, and asks for the next. */
-    void report(DeliveryReport delivered) {
-        firm.onEngineSeen(logon.engine());
-        reportVisit(delivered);
-        if (resentRejects != null && resentRejects.isSearching()) {
-            return; // The archive would drop what the search has yet to read.
-        }
-        receipts.report(delivered, firm.sessionId, logon.engine());
-        if (receipts.isDue() && resendThrough == 0) {
-            enqueue(SessionMessage.testRequest(receipts.ask(rejections.owesNothing())));
-        }
-    }
-
-    private void reportVisit(DeliveryReport delivered) {
-        if (logonNumber != 0) {
-            delivered.addVisit(firm.sessionId, logon.engine(), logonNumber, Math.max(logonNumber, servedThrough));
-        }
-    }
-
-    /** What the firm rejects may be the question for a receipt. */
-    void onAnyReject() {
-        receipts.onTrouble();
-    }
-
     void close() {
         if (cursor != null) {
             cursor.stop();
@@ -309,8 +267,6 @@ final class ReportStream {
             resentRejects.close();
         }
         firm.connections.remove(this);
-        clearing.reportAtOnce(this::reportVisit);
-        reportNewRepeats();
     }
 
     private void answerLogon(long number) {
@@ -329,9 +285,7 @@ final class ReportStream {
             highestSent = number;
         }
         sentFrom = loggedOnInEarlierEra ? highestSent + 1 : highestSent;
-        receipts.onLogon(sentFrom, highestSent);
         logonNumber = number;
-        clearing.reportAtOnce(this::reportVisit);
         cursor.seek(highestSent + 1);
         long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
         if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {
@@ -423,7 +377,6 @@ final class ReportStream {
             sendSessionMessage(number - era.base());
         } else if (reserved.token() < 0) {
             long original = -reserved.token();
-            receipts.onRepeat(number, original);
             if (logon.lifelong() || !rejections.needs(number, original, hasNotSent(original), number <= highestSent)) {
                 sendGapFill(number);
             } else if (!sendRepeat(number, original, nowNanos)) {
@@ -437,7 +390,6 @@ final class ReportStream {
     }
 
     private void onSent(long first, long last) {
-        receipts.onSent(first, last);
         highestSent = Math.max(highestSent, last);
         if (last == resendThrough) {
             resendThrough = 0;
@@ -481,7 +433,6 @@ final class ReportStream {
         ExecutionReport.write(fill, notation, writer);
         session.send(writer);
         hasSentReports = true;
-        receipts.onReportSent(number);
         return true;
     }
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
@@ -22,8 +21,6 @@ import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest extends DropCopyScene {
@@ -55,26 +52,6 @@ class DropCopyTest extends DropCopyScene {
         List<DirectBuffer> expected = fillsOf(FIRM);
         venue.runUntil("every fill", () -> fills.size() >= expected.size());
         assertThat(fills).hasSizeGreaterThan(500).isEqualTo(expected);
-    }
-
-    @Test
-    void theArchiveIsToldWhatAFirmThatIsStillThereHasBeenSent() {
-        List<Long> numbers = new ArrayList<>();
-        venue.clients.add(new DropCopyClient(
-                venue, venue, frontEnds, FIRM, PASSWORD, 1, (number, fill, offset, length) -> numbers.add(number)));
-        venue.runUntil("its fills", () -> numbers.size() == 2);
-        assertThat(venue.delivered).isEmpty();
-
-        for (int second = 0; second < 41; second++) {
-            long until = venue.nanoTime() + 1_000_000_000L;
-            venue.runUntil("a second", () -> venue.nanoTime() >= until);
-        }
-
-        assertThat(venue.delivered).containsOnlyKeys(FIRM);
-        assertThat(venue.delivered.get(FIRM).get(0)).isOne();
-        assertThat(venue.delivered.get(FIRM).get(1))
-                .as("the program would start again from the heartbeats after its last fill")
-                .isEqualTo(numbers.get(1));
     }
 
     @Test
@@ -110,7 +87,7 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    void norPastARepeat() {
+    void aRepeatThatHasExpiredWithItsReportStopsNoEngine() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.reject(1, 99);
@@ -120,12 +97,11 @@ class DropCopyTest extends DropCopyScene {
         venue.restartFrontEnds();
 
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 3))
-                .expect("6 A", "0 3 messages before 5 are no longer retained", "closed");
+                .expect("6 A", "3 4 again 5", "5 8 again 3-1", "6 4 again 7");
     }
 
     @Test
-    @ExpectedToFail(value = "F22: the stream counts a repeat as a report", withExceptions = AssertionError.class)
-    void butTheLibraryWhichIsSentNoRepeatsDoes() {
+    void norTheLibrary() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.reject(1, 99);
@@ -156,128 +132,6 @@ class DropCopyTest extends DropCopyScene {
         }
         venue.replicas.forEach(replica -> replica.oldestRetained = number);
         venue.restartFrontEnds();
-    }
-
-    @Test
-    void eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt() {
-        DropCopyClient standby = new DropCopyClient(
-                venue,
-                venue,
-                frontEnds.subList(1, 2),
-                FIRM,
-                "STANDBY",
-                PASSWORD,
-                1,
-                (number, fill, offset, length) -> {});
-        venue.clients.add(standby);
-        venue.runUntil("its fills", () -> standby.nextNumber() > 2);
-        standby.close();
-
-        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1)).stay(41, true);
-
-        assertThat(venue.deliveredToEngine.values())
-                .containsExactlyInAnyOrder(0L, venue.delivered.get(FIRM).get(1));
-    }
-
-    @Test
-    void evenIfItsFrontEndDiesBeforeTheFirstRound() {
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");
-        venue.run(100);
-        venue.restartFrontEnds();
-
-        assertThat(venue.deliveredToEngine).hasSize(1);
-    }
-
-    @Test
-    void theArchiveIsToldHowLongEachConnectionWasOpenAndWhatItLacked() {
-        Firm standby = new Firm(FIRM, PASSWORD, logon -> {});
-        standby.expect("3 A");
-        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2));
-        venue.run(100);
-        assertThat(venue.visits).isEqualTo(Map.of(3L, 3L, 4L, 4L));
-        assertThat(venue.lacked).containsExactly(2L);
-
-        standby.link.close();
-        venue.run(100);
-
-        assertThat(venue.visits).isEqualTo(Map.of(3L, 4L, 4L, 4L));
-    }
-
-    @Test
-    void andOfOneThatStaysInEachRound() {
-        new Firm(FIRM, PASSWORD, logon -> {}).stay(21, true);
-
-        assertThat(venue.visits.getOrDefault(3L, 0L)).isGreaterThan(10);
-    }
-
-    @Test
-    void soDoesEachProgramThatHasGivenNoName() {
-        newsOfAClientWith(PASSWORD);
-        newsOfAClientWith(PASSWORD);
-        venue.run(20_000);
-
-        assertThat(venue.deliveredToEngine).hasSize(2);
-    }
-
-    @Test
-    void butNothingThatAFirmWhichOnlySendsHeartbeatsHasNotRead() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.stay(41, false);
-
-        assertThat(venue.delivered).isEmpty();
-    }
-
-    @Test
-    void norWhatLiesBetweenAResendAndTheLogon() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("3 A");
-        firm.resend(1, 1);
-        firm.stay(41, true);
-
-        assertThat(venue.delivered.get(FIRM).get(0)).isEqualTo(3);
-    }
-
-    @Test
-    void norAReportThatItHasNeverTaken() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
-        firm.reject(1, 99);
-        firm.reject(2, 99);
-        firm.expect("4 8 repeat 1-1", "5 8 repeat 2-2");
-        firm.reject(5, 99);
-        firm.stay(41, true);
-
-        assertThat(venue.delivered.get(FIRM)).containsExactly(1L, 1L);
-    }
-
-    @Test
-    void beforeAReceiptForRejectedReportsItIsToldOfTheirRepeats() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
-        firm.reject(2, 99);
-        firm.reject(1, 99);
-        firm.expect("4 8 repeat 2-2", "5 8 repeat 1-1");
-        firm.stay(61, true);
-
-        assertThat(venue.delivered.get(FIRM).get(1)).isGreaterThan(5);
-        assertThat(venue.repeatsAtReceipts).containsOnly(List.of(1L, 5L));
-    }
-
-    /** Its receipt for the report may have been passed on long ago. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void andOfARejectionAtOnceThoughTheFirmLeaves(boolean takesTheRepeat) {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
-        firm.reject(2, 99);
-        if (takesTheRepeat) {
-            firm.expect("4 8 repeat 2-2");
-        } else {
-            firm.link.close();
-        }
-        venue.run(100);
-
-        assertThat(venue.repeats).containsExactly(2L, 4L);
     }
 
     @Test
@@ -640,23 +494,6 @@ class DropCopyTest extends DropCopyScene {
 
         venue.runUntil(
                 "every repeat", () -> venue.stream(Channel.CLEARING, FIRM).size() == 2 * rejects + 3);
-    }
-
-    /** The archive would drop what follows the lost one's report, and the search could then not tell whether it was repeated. */
-    @Test
-    void noReceiptIsPassedOnWhileAResentRejectIsLookedInto() {
-        venue.replicas.forEach(replica -> replica.isAtHand = key -> false);
-        firmsLastNumber = 3;
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("3 A", "4 2 1 3");
-        firm.rejectAgain(3, 2);
-        venue.trade(10, 11, 1, MID, 1);
-        firm.stay(41, true);
-        assertThat(venue.delivered).isEmpty();
-
-        firm.heard.clear();
-        venue.replicas.forEach(replica -> replica.isAtHand = key -> true);
-        venue.runUntil("the repeat", () -> firm.heard.stream().anyMatch(line -> line.endsWith("repeat 2-2")));
     }
 
     @Test

@@ -19,37 +19,6 @@ class ReturningFirmTest extends DropCopyScene {
     }
 
     @Test
-    void theArchiveIsToldOfNothingThatAFirmWhichOnlySendsHeartbeatsHasNotRead() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.stay(41, false);
-
-        assertThat(venue.delivered).isEmpty();
-    }
-
-    @Test
-    void norWhatLiesBetweenAResendAndTheLogon() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("3 A", "4 2 1 40");
-        firm.resend(1, 1);
-        firm.stay(41, true);
-
-        assertThat(venue.delivered.get(FIRM).get(0)).isEqualTo(3);
-    }
-
-    @Test
-    void norAReportThatItHasNeverTaken() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4", "4 2 1 40");
-        firm.reject(1, 99);
-        firm.reject(2, 99);
-        firm.expect("5 8 repeat 1-1", "6 8 repeat 2-2");
-        firm.reject(6, 99);
-        firm.stay(41, true);
-
-        assertThat(venue.delivered.get(FIRM)).containsExactly(1L, 1L);
-    }
-
-    @Test
     void replicasThatFreezeOrAreRebuiltInTurnDisconnectNobody() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A", "4 2 1 40");

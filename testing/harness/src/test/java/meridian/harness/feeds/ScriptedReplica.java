@@ -188,22 +188,6 @@ final class ScriptedReplica implements ReplicaContext, History {
     }
 
     @Override
-    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
-        venue.deliveredToEngine.putIfAbsent(engine, 0L);
-        if (from < 0) {
-            venue.visits.put(-from, -through);
-        } else if (through < 0 && from > 0) {
-            venue.repeats = List.of(from, -through);
-        } else if (through < 0) {
-            venue.lacked.add(-through);
-        } else if (through >= Math.max(1, from)) {
-            venue.repeatsAtReceipts.add(venue.repeats);
-            venue.delivered.put(key, List.of(from, through));
-            venue.deliveredToEngine.put(engine, through);
-        }
-    }
-
-    @Override
     public History history() {
         return this;
     }

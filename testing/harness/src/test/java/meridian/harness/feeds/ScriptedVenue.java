@@ -72,19 +72,6 @@ final class ScriptedVenue implements Clock, Network {
     final Core core = new Core(this::record);
     final List<Output> outputs = new ArrayList<>();
     final List<ScriptedReplica> replicas = new ArrayList<>();
-    /** By session: the first and last number that a front end has reported as delivered. */
-    final Map<Integer, List<Long>> delivered = new HashMap<>();
-    /** By engine: the last such number, or 0 if it is only known to exist. */
-    final Map<Integer, Long> deliveredToEngine = new HashMap<>();
-    /** By the number of a connection's Logon: where the stream was when it was last open. */
-    final Map<Long, Long> visits = new HashMap<>();
-    /** The oldest report that has a repeat, and the newest repeat, as they stood when each receipt came. */
-    final List<List<Long>> repeatsAtReceipts = new ArrayList<>();
-
-    List<Long> repeats = List.of();
-    /** The first number that each connection has asked for. */
-    final List<Long> lacked = new ArrayList<>();
-
     final List<ScriptedFrontEnd> frontEnds = new ArrayList<>();
     final Queue<Runnable> beforeNextStep = new ArrayDeque<>();
     final List<Duty> clients = new ArrayList<>();

@@ -183,25 +183,6 @@ class StockEnginesTest {
         whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem(engine);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void itsAnswerToATestRequestIsAReceipt(Engine engine) throws Exception {
-        settings.put("HeartBtInt", "60");
-        trade(5);
-        start(engine);
-        awaitEveryReportOnce();
-
-        venue.run(20_000);
-        keepRealTime();
-        trade(1);
-        awaitEveryReportOnce(); // So it has passed the TestRequest.
-        venue.run(20_000);
-        keepRealTime();
-        runUntil(() -> venue.delivered.containsKey(FIRM));
-
-        assertThat(venue.delivered.get(FIRM)).as("six reports and the Logon").containsExactly(1L, 7L);
-    }
-
     private void start(Engine engine) throws Exception {
         int expected = (int) venue.earlierClearingMessages + 1;
         firm = engine.start(directory, frontEnds, expected, settings);

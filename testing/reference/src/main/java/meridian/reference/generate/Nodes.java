@@ -8,7 +8,6 @@ import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
-import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.protocol.sbe.TimelineCause;
@@ -22,6 +21,7 @@ final class Nodes {
     private final Dice dice;
     private final World world;
     private final Tape tape;
+    private final ClearingFirms firms;
     private int proposals;
     private long timelineId;
 
@@ -29,6 +29,7 @@ final class Nodes {
         this.dice = dice;
         this.world = world;
         this.tape = tape;
+        firms = new ClearingFirms(dice, world, tape);
     }
 
     void genesis(int rules) {
@@ -82,10 +83,7 @@ final class Nodes {
             case 0 -> genesis(dice.between(0, 2));
             case 1 -> service(tape.start(new FenceEncoder()).firstDivergentSequence(dice.spoil(tape.sequence)));
             case 2 -> service(tape.start(new SnapshotMarkerEncoder()).previousMarker(dice.spoil(0)));
-            case 3 ->
-                service(tape.start(new ReserveClearingNumberEncoder())
-                        .sessionId(dice.spoilInt(dice.between(2, 3)))
-                        .token(tape.sequence));
+            case 3 -> firms.act();
             default ->
                 tape.request(
                         World.OPERATOR,

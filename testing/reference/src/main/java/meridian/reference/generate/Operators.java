@@ -179,7 +179,8 @@ final class Operators {
     private Owner openAccount(int accountId, int maxOpenOrders, int maxIcebergs) {
         OpenAccountEncoder request = tape.start(new OpenAccountEncoder())
                 .accountId(dice.spoilInt(accountId))
-                .clearingSessionId(dice.spoilInt(dice.oneIn(3) ? 0 : World.CLEARING))
+                .clearingSessionId(dice.spoilInt(
+                        dice.oneIn(3) ? 0 : dice.oneIn(20) ? ClearingFirms.anySession(dice) : World.CLEARING))
                 .maxOpenOrders(dice.spoilInt(maxOpenOrders))
                 .maxIcebergs(dice.spoilInt(maxIcebergs));
         return tape.request(OPERATOR, request) ? new Owner(accountId) : null;

@@ -2,10 +2,14 @@ package meridian.reference.generate;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
+import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
@@ -44,6 +48,8 @@ final class World implements OutputHandler {
     final Int2IntHashMap requestsBySession = new Int2IntHashMap(0);
     /** Of the credential that each session was last given, unless that was spoiled on its way. */
     final Long2LongHashMap passwordMarks = new Long2LongHashMap(0);
+    /** By Clearing session, the number that answered its last accepted Logon. */
+    final Map<Integer, Long> clearingLogons = new HashMap<>();
 
     int openOrders;
     boolean lastRequestPassed;
@@ -125,10 +131,14 @@ final class World implements OutputHandler {
 
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer buffer, int offset, int length) {
+        message.wrap(buffer, offset, length);
+        if (Messages.template(message) == ClearingLogonAnsweredDecoder.TEMPLATE_ID
+                && Messages.read(new ClearingLogonAnsweredDecoder(), message).accepted() == Flag.Yes) {
+            clearingLogons.put(key, number);
+        }
         if (channel != Channel.RESPONSE) {
             return;
         }
-        message.wrap(buffer, offset, length);
         long outcomeOf = Messages.read(new DoneDecoder(), message).clientOrderId();
         if (outcomeOf != 0) {
             requestsBySession.put(key, (int) outcomeOf);

@@ -13,6 +13,8 @@ import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
+import meridian.protocol.sbe.ClearingLogonDecoder;
+import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
@@ -26,12 +28,14 @@ import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
+import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimelineStartedDecoder;
@@ -50,6 +54,7 @@ public final class Exchange implements RecordHandler {
     private final Requests requests;
     private final Cancelling cancelling;
     private final Membership membership;
+    private final Clearing clearing;
     private final Governance governance;
     private final Liquidation liquidation;
     private final Delisting delisting;
@@ -63,6 +68,7 @@ public final class Exchange implements RecordHandler {
         Matching matching = new Matching(venue, outputs, cancelling, settlement);
         prices = new Prices(venue, outputs, cancelling);
         membership = new Membership(venue, outputs, cancelling, prices);
+        clearing = new Clearing(venue, outputs);
         governance = new Governance(venue, outputs, cancelling);
         liquidation = new Liquidation(venue, outputs, cancelling, matching, settlement);
         delisting = new Delisting(venue, cancelling, settlement);
@@ -83,6 +89,8 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new SetCapacityDecoder(), OPERATORS, markets::setCapacity);
         requests.thenDone(new OpenAccountDecoder(), OPERATORS, membership::openAccount);
         requests.thenDone(new OpenSessionDecoder(), OPERATORS, membership::openSession);
+        requests.thenDone(new OpenClearingSessionDecoder(), OPERATORS, clearing::openSession);
+        requests.thenDone(new SetSenderCompIdDecoder(), OPERATORS, clearing::setSenderCompId);
         requests.thenDone(new BlockAccountDecoder(), OPERATORS, membership::block);
         requests.thenDone(new DepositDecoder(), OPERATORS, transfers::deposit);
         requests.thenDone(new WithdrawDecoder(), OPERATORS, transfers::withdraw);
@@ -186,16 +194,12 @@ public final class Exchange implements RecordHandler {
             case NodeAliveDecoder.TEMPLATE_ID -> governance.nodeAlive(nodeId, payload.read(new NodeAliveDecoder()));
             case LiquidateDecoder.TEMPLATE_ID -> liquidation.onProposal(payload.read(new LiquidateDecoder()));
             case ReserveClearingNumberDecoder.TEMPLATE_ID ->
-                reserveNumber(payload.read(new ReserveClearingNumberDecoder()));
+                clearing.reserveNumber(payload.read(new ReserveClearingNumberDecoder()));
+            case ClearingLogonDecoder.TEMPLATE_ID -> clearing.logOn(payload.read(new ClearingLogonDecoder()));
+            case ClearingResumeDecoder.TEMPLATE_ID -> clearing.resume(payload.read(new ClearingResumeDecoder()));
             default -> {
                 // Fences, snapshot markers and actions on nodes change no output.
             }
-        }
-    }
-
-    private void reserveNumber(ReserveClearingNumberDecoder reservation) {
-        if (venue.isClearingSession(reservation.sessionId())) {
-            outputs.clearingNumberReserved(reservation.sessionId(), reservation.token());
         }
     }
 }

@@ -64,7 +64,8 @@ final class Membership {
             counts.accounts++;
             counts.highestAccountId = Math.max(counts.highestAccountId, id);
         });
-        Account account = new Account(id, clearingSessionId, request.maxOpenOrders(), request.maxIcebergs());
+        int firmId = clearingSessionId == 0 ? 0 : venue.session(clearingSessionId).firm.id;
+        Account account = new Account(id, firmId, request.maxOpenOrders(), request.maxIcebergs());
         venue.accounts.put(id, account);
         venue.everyAccount.add(account);
         venue.highestAccountId = Math.max(venue.highestAccountId, id);

@@ -1,5 +1,6 @@
 package meridian.reference.model;
 
+import java.util.function.Function;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
@@ -7,6 +8,7 @@ import meridian.protocol.sbe.BookOrderReducedEncoder;
 import meridian.protocol.sbe.BookTradeEncoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ClearingFillEncoder;
+import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
 import meridian.protocol.sbe.DoneEncoder;
 import meridian.protocol.sbe.Flag;
@@ -174,8 +176,8 @@ final class Outputs {
     void cleared(Order order, Liquidity liquidity, long price, long quantity, long fee) {
         Session firm = venue.sessions.get(order.account.clearingSessionId);
         report(
-                order.account.clearingSessionId,
-                new ClearingFillEncoder()
+                firm,
+                session -> new ClearingFillEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
@@ -193,23 +195,37 @@ final class Outputs {
                         .filledQuantity(order.filled)
                         .filledValue(order.filledValue)
                         .fee(fee)
-                        .sinceLastReport(firm.reports - firm.lastReport));
-        firm.lastReport = firm.reports;
+                        .sinceLastReport(session.sinceLastReport)
+                        .reportNumber(firm.reports));
     }
 
-    void clearingNumberReserved(int sessionId, long token) {
-        Session firm = venue.sessions.get(sessionId);
-        report(
-                sessionId,
+    void clearingNumberReserved(Session session, long token) {
+        tellEngine(
+                session,
                 new ClearingNumberReservedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .token(token)
-                        .sinceLastReport(firm.reports - firm.lastReport));
-        if (token < 0) {
-            firm.lastReport = firm.reports;
-        }
+                        .sinceLastReport(session.sinceLastReport++)
+                        .reportNumber(session.firm.reports));
+    }
+
+    void clearingLogonAnswered(Session session, long token, Flag accepted) {
+        tellEngine(
+                session,
+                new ClearingLogonAnsweredEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .token(token)
+                        .sinceLastReport(session.sinceLastReport++)
+                        .reportNumber(session.firm.reports)
+                        .received(session.received)
+                        .resumeLimit(session.resumeLimit)
+                        .reportsKept(session.reportsKept)
+                        .accepted(accepted)
+                        .senderCompId(session.senderCompId));
     }
 
     void instrumentUpdate(Instrument instrument) {
@@ -290,8 +306,17 @@ final class Outputs {
         send(Channel.RESPONSE, session.id, ++session.responses, message);
     }
 
-    private void report(int sessionId, MessageEncoderFlyweight message) {
-        send(Channel.CLEARING, sessionId, ++venue.sessions.get(sessionId).reports, message);
+    private void report(Session firm, Function<Session, MessageEncoderFlyweight> copyFor) {
+        firm.reports++;
+        for (int index = 0; index <= firm.laterSessions.size(); index++) {
+            Session session = index == 0 ? firm : firm.laterSessions.get(index - 1);
+            tellEngine(session, copyFor.apply(session));
+            session.sinceLastReport = 0;
+        }
+    }
+
+    private void tellEngine(Session session, MessageEncoderFlyweight message) {
+        send(Channel.CLEARING, session.id, ++session.clearingMessages, message);
     }
 
     private void publish(Instrument instrument, MessageEncoderFlyweight message) {

@@ -1,5 +1,7 @@
 package meridian.reference.model;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.SessionKind;
@@ -22,9 +24,20 @@ final class Session {
     boolean locked;
     long requests;
     long responses;
+
+    // Of a Clearing session.
+    Session firm = this;
+    String senderCompId = "";
+    long clearingMessages;
+    long sinceLastReport;
+    long logon;
+    long received;
+    long resumeLimit;
+    long reportsKept;
+
+    // Of a firm's first session.
+    final List<Session> laterSessions = new ArrayList<>();
     long reports;
-    /** The number of its last fill or repeated report. */
-    long lastReport;
 
     /** 0 for a session that has no rate limit. */
     private final long intervalNanos;

@@ -1,0 +1,172 @@
+package meridian.core.admin;
+
+import java.util.Arrays;
+import meridian.core.state.ClearingSession;
+import meridian.core.state.Session;
+import meridian.core.state.Sessions;
+import meridian.core.state.State;
+import meridian.core.wire.ClearingReports;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.ClearingLogonDecoder;
+import meridian.protocol.sbe.ClearingResumeDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.OpenClearingSessionDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetSenderCompIdDecoder;
+
+/** Clearing firms, and the session of each of their FIX engines. Each request returns null if it was carried out. */
+public final class ClearingFirms {
+    /** Each fill is copied to all of them. */
+    private static final int MAX_SESSIONS = 8;
+
+    private static final long NO_TIMELINE = -1;
+
+    private final State state;
+    private final ClearingReports reports;
+    private final Session opened;
+    private final ClearingSession session;
+    private final ClearingSession firm;
+    private final byte[] compId = new byte[ClearingSession.COMP_ID_BYTES];
+    private final byte[] credential = new byte[Credential.LENGTH];
+
+    public ClearingFirms(State state, ClearingReports reports) {
+        this.state = state;
+        this.reports = reports;
+        opened = new Session(state.sessions);
+        session = new ClearingSession(state.clearingSessions);
+        firm = new ClearingSession(state.clearingSessions);
+    }
+
+    public RejectReason onOpenSession(OpenClearingSessionDecoder request) {
+        int id = request.sessionId();
+        request.getSenderCompId(compId, 0);
+        if (!Markets.within(id, 1, Sessions.MAX_ID) || !isValid(compId)) {
+            return RejectReason.InvalidField;
+        }
+        if (state.sessions.exists(id)) {
+            return RejectReason.AlreadyExists;
+        }
+        if (request.firmId() != 0 && !state.sessions.isClearing(request.firmId())) {
+            return RejectReason.UnknownSession;
+        }
+        if (request.firmId() != 0 && moveToLastOfFirm(request.firmId()) == MAX_SESSIONS) {
+            return RejectReason.TooManySessions;
+        }
+        if (!state.footprint.fitsSession(id)) {
+            return RejectReason.VenueFull;
+        }
+        opened.open(id, SessionKind.Clearing, 0, false, 0, 1);
+        request.getCredential(credential, 0, credential.length);
+        state.logins.setCredential(id, credential);
+        session.moveTo(id).setSenderCompId(compId);
+        if (request.firmId() != 0) {
+            session.setFirm(firm.firm());
+            firm.setNextOfFirm(id);
+        }
+        return null;
+    }
+
+    public RejectReason onSetSenderCompId(SetSenderCompIdDecoder request) {
+        request.getSenderCompId(compId, 0);
+        if (!find(request.sessionId())) {
+            return RejectReason.UnknownSession;
+        }
+        if (!isValid(compId)) {
+            return RejectReason.InvalidField;
+        }
+        session.setSenderCompId(compId);
+        return null;
+    }
+
+    public void onLogon(ClearingLogonDecoder logon) {
+        if (!find(logon.sessionId())) {
+            return;
+        }
+        logon.getSenderCompId(compId, 0);
+        byte[] fixed = session.senderCompId();
+        boolean accepted = isValid(compId) && (fixed[0] == 0 || Arrays.equals(fixed, compId));
+        if (accepted) {
+            if (logon.fixesCompId() == Flag.Yes) {
+                session.setSenderCompId(compId);
+            }
+            if (session.resumeLimit() != 0) {
+                reports.numberReserved(session, 0); // The gap makes an engine say which number it expects.
+            }
+            if (logon.msgSeqNum() <= session.received()) {
+                session.setReceived(Math.max(1, logon.msgSeqNum()) - 1);
+            }
+            session.setLogon(nextNumber());
+        }
+        reports.logonAnswered(session, logon.token(), accepted);
+    }
+
+    /** A connection that has lost the session may still pass on a rejection, since no engine would send that again. */
+    public void onReserveNumber(ReserveClearingNumberDecoder reservation) {
+        if (!find(reservation.sessionId())) {
+            return;
+        }
+        boolean hasSession = reservation.logon() == session.logon();
+        if (hasSession && reservation.received() > 0) {
+            session.setReceived(reservation.received());
+        }
+        if (hasSession || reservation.token() < 0) {
+            reports.numberReserved(session, reservation.token());
+        }
+    }
+
+    public void onResume(ClearingResumeDecoder resume) {
+        if (!find(resume.sessionId()) || resume.logon() != session.logon()) {
+            return;
+        }
+        if (session.resumeLimit() == 0 && resume.expected() > session.logon()) {
+            session.setResumeLimit(session.logon(), NO_TIMELINE);
+        } else if (resume.expected() <= session.resumeLimit()) {
+            session.setResumeLimit(0, 0);
+        }
+        reports.numberReserved(session, resume.token());
+    }
+
+    /** Nothing here shows whether the timeline before went further than this one knows, so each engine must say where it is. */
+    public void onTimelineStarted() {
+        for (int id = 1; id <= state.sessions.highestRow(); id++) {
+            if (find(id) && session.resumeLimit() == 0) {
+                session.setResumeLimit(nextNumber(), firm.moveTo(session.firm()).lastReportNumber());
+            }
+        }
+    }
+
+    private boolean find(int id) {
+        boolean isClearing = state.sessions.isClearing(id);
+        if (isClearing) {
+            session.moveTo(id);
+        }
+        return isClearing;
+    }
+
+    private long nextNumber() {
+        return state.logins.lastClearingNumber(state.logins.check(session.id())) + 1;
+    }
+
+    /** Returns how many sessions the firm has. */
+    private int moveToLastOfFirm(int anyOfItsSessions) {
+        int count = 1;
+        for (firm.moveTo(firm.moveTo(anyOfItsSessions).firm()); firm.nextOfFirm() != 0; count++) {
+            firm.moveTo(firm.nextOfFirm());
+        }
+        return count;
+    }
+
+    /** Printable ASCII, and then only zeros. */
+    private static boolean isValid(byte[] name) {
+        int at = 0;
+        while (at < name.length && name[at] >= ' ' && name[at] <= '~') {
+            at++;
+        }
+        while (at < name.length && name[at] == 0) {
+            at++;
+        }
+        return at == name.length;
+    }
+}

@@ -1,0 +1,87 @@
+package meridian.reference.generate;
+
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ClearingLogonEncoder;
+import meridian.protocol.sbe.ClearingResumeEncoder;
+import meridian.protocol.sbe.OpenClearingSessionEncoder;
+import meridian.protocol.sbe.ReserveClearingNumberEncoder;
+import meridian.protocol.sbe.SetSenderCompIdEncoder;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Firms' sessions, and what front ends write for their engines. */
+final class ClearingFirms {
+    /** Above the traders'. */
+    private static final int FIRST_SESSION = 40_000;
+
+    private final Dice dice;
+    private final World world;
+    private final Tape tape;
+
+    ClearingFirms(Dice dice, World world, Tape tape) {
+        this.dice = dice;
+        this.world = world;
+        this.tape = tape;
+    }
+
+    /** It may not have been opened yet. */
+    static int anySession(Dice dice) {
+        return dice.oneIn(2) ? World.CLEARING : FIRST_SESSION + dice.between(0, 12);
+    }
+
+    void act() {
+        int sessionId = dice.spoilInt(anySession(dice));
+        if (dice.oneIn(2)) {
+            connect(sessionId);
+        } else if (dice.oneIn(4)) {
+            tape.request(
+                    World.OPERATOR,
+                    tape.start(new SetSenderCompIdEncoder())
+                            .sessionId(sessionId)
+                            .senderCompId(compId()));
+        } else {
+            tape.request(
+                    World.OPERATOR,
+                    tape.start(new OpenClearingSessionEncoder())
+                            .sessionId(sessionId)
+                            .firmId(dice.spoilInt(dice.oneIn(8) ? 0 : anySession(dice)))
+                            .senderCompId(compId()));
+        }
+    }
+
+    /** Some of its records are those of the connection before. */
+    private void connect(int sessionId) {
+        long earlier = world.clearingLogons.getOrDefault(sessionId, 0L);
+        service(tape.start(new ClearingLogonEncoder())
+                .sessionId(sessionId)
+                .token(tape.sequence)
+                .msgSeqNum(dice.spoil(dice.between(0, 9)))
+                .fixesCompId(dice.flag(dice.oneIn(3)))
+                .senderCompId(compId()));
+        long logon = world.clearingLogons.getOrDefault(sessionId, 0L);
+        for (int count = dice.between(0, 4); count > 0; count--) {
+            long connection = dice.oneIn(4) ? earlier : logon;
+            if (dice.oneIn(2)) {
+                service(tape.start(new ReserveClearingNumberEncoder())
+                        .sessionId(sessionId)
+                        .token(dice.between(-1, 1) * tape.sequence)
+                        .logon(connection)
+                        .received(dice.spoil(dice.between(0, 9))));
+            } else {
+                service(tape.start(new ClearingResumeEncoder())
+                        .sessionId(sessionId)
+                        .token(tape.sequence)
+                        .logon(connection)
+                        .expected(dice.spoil((dice.oneIn(2) ? earlier : logon) + dice.between(-1, 2))));
+            }
+        }
+    }
+
+    private String compId() {
+        String[] names = {"", "PRIMARY", "PRIMARY", "PRIMARY", "STANDBY", "~ ".repeat(32), "A\0B", "A\tB"};
+        return names[dice.between(0, names.length - 1)];
+    }
+
+    private void service(MessageEncoderFlyweight message) {
+        tape.send(RecordKind.SERVICE, 7, message);
+    }
+}
