@@ -46,6 +46,9 @@ public final class ExecutionReport {
                 .decimal(Tag.COMMISSION, fill.fee(), notation.quoteDecimals())
                 .character(Tag.COMM_TYPE, ABSOLUTE)
                 .time(Tag.TRANSACT_TIME, fill.time());
+        if (fill.reportNumber() > 0) { // One that was stored under schema 2 has none.
+            report.integer(Tag.SECONDARY_ORDER_ID, fill.reportNumber());
+        }
         switch (fill.liquidity()) {
             case Maker -> report.integer(Tag.LAST_LIQUIDITY_IND, ADDED_LIQUIDITY);
             case Taker -> report.integer(Tag.LAST_LIQUIDITY_IND, REMOVED_LIQUIDITY);
@@ -70,7 +73,8 @@ public final class ExecutionReport {
                 .openQuantity(report.units(Tag.LEAVES_QTY))
                 .filledQuantity(report.units(Tag.CUM_QTY))
                 .filledValue(report.units(Tag.GROSS_TRADE_AMT))
-                .fee(report.units(Tag.COMMISSION));
+                .fee(report.units(Tag.COMMISSION))
+                .reportNumber(report.has(Tag.SECONDARY_ORDER_ID) ? report.integer(Tag.SECONDARY_ORDER_ID) : 0);
     }
 
     /** By long division, because the value with all the average's decimals may not fit in 64 bits. */

@@ -11,7 +11,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** Firms' sessions, and what front ends write for their engines. */
 final class ClearingFirms {
     /** Above the traders'. */
-    private static final int FIRST_SESSION = 40_000;
+    private static final int FIRST_SESSION = 4_000;
 
     private final Dice dice;
     private final World world;
@@ -39,13 +39,20 @@ final class ClearingFirms {
                             .sessionId(sessionId)
                             .senderCompId(compId()));
         } else {
-            tape.request(
-                    World.OPERATOR,
-                    tape.start(new OpenClearingSessionEncoder())
-                            .sessionId(sessionId)
-                            .firmId(dice.spoilInt(dice.oneIn(8) ? 0 : anySession(dice)))
-                            .senderCompId(compId()));
+            open(sessionId);
+            for (int more = dice.oneOf(0, 0, 0, 20); more > 0; more--) {
+                open(anySession(dice));
+            }
         }
+    }
+
+    private void open(int sessionId) {
+        tape.request(
+                World.OPERATOR,
+                tape.start(new OpenClearingSessionEncoder())
+                        .sessionId(sessionId)
+                        .firmId(dice.spoilInt(dice.oneIn(8) ? 0 : anySession(dice)))
+                        .senderCompId(compId()));
     }
 
     /** Some of its records are those of the connection before. */
