@@ -533,6 +533,7 @@
     <field name="fee" id="16" type="int64"/>
     <field name="sinceLastReport" id="17" type="int64" sinceVersion="2"/>
     <field name="reportNumber" id="18" type="int64" sinceVersion="3"/>
+    <field name="timeline" id="19" type="int64" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="ClearingNumberReserved" id="181">
     <field name="sequence" id="1" type="int64"/>

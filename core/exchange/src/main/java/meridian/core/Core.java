@@ -57,7 +57,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         this.admin = Administration.of(state, margin, trading, output);
         this.requests = new Requests(input, state, trading, admin, output.responses());
         this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations());
-        this.timelineChange = new TimelineChange(input, state, trading);
+        this.timelineChange = new TimelineChange(input, state, trading, admin.firms());
     }
 
     public static int newestRules() {

@@ -1,5 +1,6 @@
 package meridian.core;
 
+import meridian.core.admin.ClearingFirms;
 import meridian.core.state.State;
 import meridian.core.trading.Trading;
 import meridian.core.wire.Input;
@@ -16,12 +17,14 @@ final class TimelineChange {
     private final Input input;
     private final State state;
     private final Trading trading;
+    private final ClearingFirms firms;
     private final TimelineStartedDecoder started;
 
-    TimelineChange(Input input, State state, Trading trading) {
+    TimelineChange(Input input, State state, Trading trading, ClearingFirms firms) {
         this.input = input;
         this.state = state;
         this.trading = trading;
+        this.firms = firms;
         started = input.bind(new TimelineStartedDecoder()::wrap);
     }
 
@@ -37,5 +40,6 @@ final class TimelineChange {
     /** Everything that ends with a timeline ends here. */
     private void onTimelineStarted() {
         trading.indexPrices().onTimelineStarted();
+        firms.onTimelineStarted();
     }
 }

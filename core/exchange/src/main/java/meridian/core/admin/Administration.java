@@ -14,11 +14,12 @@ public record Administration(
         Control control,
         RuleSwitch ruleSwitch) {
     public static Administration of(State state, Margin margin, Trading trading, Output output) {
-        Members members = new Members(state, trading.massCancels(), output.responses());
+        ClearingFirms firms = new ClearingFirms(state, output.clearing());
+        Members members = new Members(state, firms, trading.massCancels(), output.responses());
         return new Administration(
                 new Markets(state, output.feed()),
                 members,
-                new ClearingFirms(state, output.clearing()),
+                firms,
                 new Treasury(state, margin),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()));

@@ -65,6 +65,7 @@ public final class ClearingFirms {
             session.setFirm(firm.firm());
             firm.setNextOfFirm(id);
         }
+        onSessionOpened(id);
         return null;
     }
 
@@ -131,9 +132,25 @@ public final class ClearingFirms {
     /** Nothing here shows whether the timeline before went further than this one knows, so each engine must say where it is. */
     public void onTimelineStarted() {
         for (int id = 1; id <= state.sessions.highestRow(); id++) {
-            if (find(id) && session.resumeLimit() == 0) {
-                session.setResumeLimit(nextNumber(), firm.moveTo(session.firm()).lastReportNumber());
-            }
+            limitResuming(id);
+        }
+    }
+
+    /** A session of that ID may have been opened before, in records that are lost. */
+    void onSessionOpened(int id) {
+        if (state.timelines.hasPredecessor()) {
+            limitResuming(id);
+        }
+    }
+
+    /** 0 unless it is a Clearing session. */
+    int firmOf(int sessionId) {
+        return find(sessionId) ? session.firm() : 0;
+    }
+
+    private void limitResuming(int id) {
+        if (find(id) && session.resumeLimit() == 0) {
+            session.setResumeLimit(nextNumber(), firm.moveTo(session.firm()).lastReportNumber());
         }
     }
 

@@ -4,7 +4,6 @@ import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
-import meridian.core.state.ClearingSession;
 import meridian.core.state.FeedPrices;
 import meridian.core.state.Footprint;
 import meridian.core.state.Logins;
@@ -42,12 +41,12 @@ public final class Members {
     private final FeedPrices feedPrices;
     private final Account account;
     private final Session session;
-    private final ClearingSession clearingSession;
+    private final ClearingFirms firms;
     private final MassCancels cancels;
     private final Responses responses;
     private final byte[] credential = new byte[Credential.LENGTH];
 
-    public Members(State state, MassCancels cancels, Responses responses) {
+    public Members(State state, ClearingFirms firms, MassCancels cancels, Responses responses) {
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
@@ -55,7 +54,7 @@ public final class Members {
         this.feedPrices = state.feedPrices;
         this.account = new Account(accounts);
         this.session = new Session(sessions);
-        this.clearingSession = new ClearingSession(state.clearingSessions);
+        this.firms = firms;
         this.cancels = cancels;
         this.responses = responses;
     }
@@ -75,10 +74,11 @@ public final class Members {
         if (!footprint.fitsAccount(request.accountId())) {
             return RejectReason.VenueFull;
         }
-        int firm = request.clearingSessionId() == 0
-                ? 0
-                : clearingSession.moveTo(request.clearingSessionId()).firm();
-        account.open(request.accountId(), firm, request.maxOpenOrders(), request.maxIcebergs());
+        account.open(
+                request.accountId(),
+                firms.firmOf(request.clearingSessionId()),
+                request.maxOpenOrders(),
+                request.maxIcebergs());
         return null;
     }
 
@@ -120,6 +120,7 @@ public final class Members {
         if (trader) {
             logins.addToAccount(account.firstSession(), sessionId);
         }
+        firms.onSessionOpened(sessionId);
         return null;
     }
 

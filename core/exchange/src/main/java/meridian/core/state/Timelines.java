@@ -37,6 +37,11 @@ public final class Timelines extends DenseTable {
         return id(current());
     }
 
+    /** Whether there were records before the latest began. */
+    public boolean hasPredecessor() {
+        return current() != 0 && firstSequence(current()) > 1;
+    }
+
     public long id(int number) {
         return number == 0 ? 0 : get(check(number), ID);
     }

@@ -5,6 +5,7 @@ import meridian.core.state.Execution;
 import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.State;
+import meridian.core.state.Timelines;
 import meridian.core.state.Venue;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
@@ -14,16 +15,23 @@ import meridian.protocol.sbe.Liquidity;
 
 /** What clearing firms are told. */
 public final class ClearingReports {
+    private static final long TIMELINE_NAME_BITS = (1L << 40) - 1;
+
     private final Venue venue;
     private final Logins logins;
+    private final Timelines timelines;
     private final ClearingSession recipient;
     private final Outlet<ClearingFillEncoder> filled;
     private final Outlet<ClearingNumberReservedEncoder> reserved;
     private final Outlet<ClearingLogonAnsweredEncoder> answered;
 
+    /** The number of the timeline that the fill's buffer names. */
+    private int namedTimeline;
+
     ClearingReports(State state, Outlets outlets) {
         venue = state.venue;
         logins = state.logins;
+        timelines = state.timelines;
         recipient = new ClearingSession(state.clearingSessions);
         filled = outlets.open(new ClearingFillEncoder()::wrapAndApplyHeader, ClearingFillEncoder.BLOCK_LENGTH);
         reserved = outlets.open(
@@ -33,6 +41,10 @@ public final class ClearingReports {
     }
 
     public void filled(int firm, Order order, Execution execution, Liquidity liquidity, long fee) {
+        if (namedTimeline != timelines.current()) {
+            namedTimeline = timelines.current();
+            filled.encoder.timeline(timelines.hasPredecessor() ? timelines.currentId() & TIMELINE_NAME_BITS : 0);
+        }
         filled.int64(ClearingFillEncoder.sequenceEncodingOffset(), venue.sequence())
                 .int64(ClearingFillEncoder.timeEncodingOffset(), venue.nowNanos())
                 .int64(ClearingFillEncoder.executionIdEncodingOffset(), execution.id())

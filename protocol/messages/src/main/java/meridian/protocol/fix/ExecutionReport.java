@@ -26,7 +26,7 @@ public final class ExecutionReport {
         int priceDecimals = notation.priceDecimals();
         int quantityDecimals = notation.quantityDecimals();
         report.integer(Tag.ORDER_ID, fill.orderId())
-                .pair(Tag.EXEC_ID, fill.executionId(), fill.sideRaw())
+                .pair(Tag.EXEC_ID, fill.executionId(), fill.sideRaw(), fill.timeline())
                 .integer(Tag.SECONDARY_EXEC_ID, fill.sequence())
                 .integer(Tag.CL_ORD_ID, fill.orderRef())
                 .integer(Tag.SECONDARY_CL_ORD_ID, fill.sessionId())
@@ -61,6 +61,7 @@ public final class ExecutionReport {
         fill.sequence(report.integer(Tag.SECONDARY_EXEC_ID))
                 .time(report.time(Tag.TRANSACT_TIME))
                 .executionId(report.firstOfPair(Tag.EXEC_ID))
+                .timeline(report.suffixOfPair(Tag.EXEC_ID))
                 .accountId((int) report.integer(Tag.ACCOUNT))
                 .sessionId((int) report.integer(Tag.SECONDARY_CL_ORD_ID))
                 .orderId(report.integer(Tag.ORDER_ID))

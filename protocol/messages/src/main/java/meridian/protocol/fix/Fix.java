@@ -33,6 +33,7 @@ public final class Fix {
     static final byte[] PREFIX = "8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII);
     static final int TRAILER_BYTES = "10=000\u0001".length();
     static final int MAX_BODY_BYTES = 4096;
+    static final int SUFFIX_DIGITS = 10;
 
     private Fix() {}
 

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * A received message, valid until the reader's next one. Asking for a field that is missing or malformed throws {@link
@@ -89,6 +90,22 @@ public final class FixMessage {
             end++;
         }
         return digits(tag, start, end, false);
+    }
+
+    /** The ten hexadecimal digits that follow a last hyphen, or 0 if there are none. */
+    public long suffixOfPair(int tag) {
+        int first = ends[tag] - Fix.SUFFIX_DIGITS;
+        if (first <= startOf(tag) || bytes[first - 1] != '-') {
+            return 0;
+        }
+        long suffix = 0;
+        for (int at = first; at < ends[tag]; at++) {
+            if (!HexFormat.isHexDigit(bytes[at])) {
+                throw malformed(tag);
+            }
+            suffix = 16 * suffix + HexFormat.fromHexDigit(bytes[at]);
+        }
+        return suffix;
     }
 
     /** A UTC timestamp of any precision, in seconds since the epoch, or 0 if there is none. */

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +25,8 @@ public final class FixWriter {
                     .order(ByteOrder.LITTLE_ENDIAN)
                     .getInt())
             .toArray();
+
+    private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
     private final byte[] bytes = new byte[BODY_START + Fix.MAX_BODY_BYTES + Fix.TRAILER_BYTES];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
@@ -68,12 +71,18 @@ public final class FixWriter {
         return decimal(tag, value, 0);
     }
 
-    /** Two numbers joined by a hyphen. */
-    public FixWriter pair(int tag, long first, long second) {
+    /** Two numbers joined by a hyphen. A positive suffix follows another, as ten hexadecimal digits. */
+    public FixWriter pair(int tag, long first, long second, long suffix) {
         open(tag);
         digits(first, 1);
         bytes[end++] = '-';
         digits(second, 1);
+        if (suffix > 0) {
+            bytes[end++] = '-';
+            for (int shift = 4 * (Fix.SUFFIX_DIGITS - 1); shift >= 0; shift -= 4) {
+                bytes[end++] = (byte) HEX.toLowHexDigit((int) (suffix >>> shift));
+            }
+        }
         return close();
     }
 

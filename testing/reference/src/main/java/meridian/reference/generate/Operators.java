@@ -189,7 +189,7 @@ final class Operators {
     private void openSession(
             int sessionId, SessionKind kind, int accountId, int ordersPerSecond, boolean cancelOnDisconnect) {
         byte[] credential = newCredential(sessionId);
-        tape.request(
+        boolean opened = tape.request(
                 OPERATOR,
                 tape.start(new OpenSessionEncoder())
                         .putCredential(credential, 0, credential.length)
@@ -200,6 +200,9 @@ final class Operators {
                         .ordersPerSecond(dice.spoilInt(ordersPerSecond))
                         .burst(dice.spoilInt(kind == SessionKind.Trader ? dice.oneOf(1, 3, 50) : 10))
                         .firmBps(dice.spoilShort(dice.oneIn(4) ? dice.oneOf(1, 100, 500, 2_000, 9_000) : 0)));
+        if (!opened) {
+            world.unopenedSessions.add(sessionId);
+        }
     }
 
     private byte[] newCredential(int sessionId) {

@@ -40,6 +40,9 @@ final class Tape {
 
     /** Returns whether the request passed. */
     boolean request(int sessionId, MessageEncoderFlyweight message) {
+        if (world.unopenedSessions.contains(sessionId) && !dice.spoils()) {
+            return false; // No sound sequencer would number it.
+        }
         int writerId = dice.spoils() ? dice.between(0, 12) : sessionId;
         buffer.putLong(HEADER, world.requestsBySession.get(writerId) + 1L);
         world.lastRequestPassed = false;

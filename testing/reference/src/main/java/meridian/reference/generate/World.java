@@ -21,6 +21,7 @@ import meridian.reference.check.Messages;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -50,6 +51,8 @@ final class World implements OutputHandler {
     final Long2LongHashMap passwordMarks = new Long2LongHashMap(0);
     /** By Clearing session, the number that answered its last accepted Logon. */
     final Map<Integer, Long> clearingLogons = new HashMap<>();
+
+    final IntHashSet unopenedSessions = new IntHashSet();
 
     int openOrders;
     boolean lastRequestPassed;

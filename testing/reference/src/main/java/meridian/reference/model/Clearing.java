@@ -40,6 +40,9 @@ final class Clearing {
         if (session.firm != session) {
             session.firm.laterSessions.add(session);
         }
+        if (venue.isLaterTimeline) {
+            session.limitResuming();
+        }
     }
 
     void setSenderCompId(SetSenderCompIdDecoder request) {
@@ -90,6 +93,11 @@ final class Clearing {
             session.reportsKept = -1;
         }
         outputs.clearingNumberReserved(session, resume.token());
+    }
+
+    void onTimelineStarted() {
+        venue.isLaterTimeline = venue.sequence > 1;
+        venue.sessions.values().forEach(Session::limitResuming);
     }
 
     private Session session(int id) {

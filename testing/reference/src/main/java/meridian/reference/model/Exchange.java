@@ -179,6 +179,7 @@ public final class Exchange implements RecordHandler {
             venue.count(Case.TIMELINE_STARTED);
             venue.timelineId = started.timelineId();
             prices.onTimelineStarted();
+            clearing.onTimelineStarted();
         }
     }
 

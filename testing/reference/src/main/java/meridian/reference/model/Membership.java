@@ -95,6 +95,9 @@ final class Membership {
                 request.firmBps());
         session.setCredential(request::credential);
         venue.sessions.put(id, session);
+        if (venue.isLaterTimeline) {
+            session.limitResuming();
+        }
         if (account != null) {
             account.sessions.add(session);
         }

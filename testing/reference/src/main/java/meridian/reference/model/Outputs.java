@@ -196,7 +196,8 @@ final class Outputs {
                         .filledValue(order.filledValue)
                         .fee(fee)
                         .sinceLastReport(session.sinceLastReport)
-                        .reportNumber(firm.reports));
+                        .reportNumber(firm.reports)
+                        .timeline(venue.isLaterTimeline ? Math.floorMod(venue.timelineId, 1L << 40) : 0));
     }
 
     void clearingNumberReserved(Session session, long token) {

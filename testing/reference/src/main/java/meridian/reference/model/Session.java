@@ -68,6 +68,13 @@ final class Session {
         }
     }
 
+    void limitResuming() {
+        if (kind == SessionKind.Clearing && resumeLimit == 0) {
+            resumeLimit = clearingMessages + 1;
+            reportsKept = firm.reports;
+        }
+    }
+
     boolean isRateLimited() {
         return intervalNanos != 0;
     }

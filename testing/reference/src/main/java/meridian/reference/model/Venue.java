@@ -39,6 +39,8 @@ final class Venue {
     /** 0 before the first timeline. */
     long timelineId;
 
+    boolean isLaterTimeline;
+
     long lastExecutionId;
     long sequence;
     long nowNanos;

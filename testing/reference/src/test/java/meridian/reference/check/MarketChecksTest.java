@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookOrderReducedDecoder;
@@ -142,6 +143,16 @@ class MarketChecksTest extends PlantedBugs {
     @Test
     void aLostLastDropCopy() throws IOException {
         run.events.remove(run.last(event -> event.kind == EventKind.REPORT_RECEIVED));
+        expect(Kind.MISSING_REPORT, "nobody received");
+    }
+
+    @Test
+    void aLastDropCopyThatEverySessionOfTheFirmHasLost() throws IOException {
+        int from = Envelope.HEADER_BYTES + ClearingFillDecoder.executionIdEncodingOffset();
+        long last = run.last(event -> event.kind == EventKind.REPORT_RECEIVED)
+                .message
+                .getLong(from);
+        run.events.removeIf(event -> event.kind == EventKind.REPORT_RECEIVED && event.message.getLong(from) == last);
         expect(Kind.MISSING_REPORT, "nobody received");
         expect(Kind.EXECUTION, "CLEARING");
     }
