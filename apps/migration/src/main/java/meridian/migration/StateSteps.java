@@ -9,6 +9,23 @@ final class StateSteps {
 
     static void apply(Tables state) {
         addTimelines(state);
+        addClearingSessions(state);
+    }
+
+    /** Without a row a Clearing session is a firm of its own, has no SenderCompID yet, and numbers its next report 1. */
+    private static void addClearingSessions(Tables state) {
+        state.add(
+                "clearingSession",
+                "firmId",
+                "nextSessionId",
+                "reports",
+                "logon",
+                "received",
+                "resumeLimit",
+                "reportsKept");
+        for (int word = 0; word < 8; word++) {
+            state.get("clearingSession").addColumn("senderCompId" + word);
+        }
     }
 
     /** The first leader after the migration begins the first one. */
