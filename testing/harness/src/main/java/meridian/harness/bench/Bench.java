@@ -17,6 +17,7 @@ import meridian.harness.report.Report;
 import meridian.harness.report.Summary;
 import meridian.harness.traffic.Market;
 import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
 import meridian.harness.workload.WorkloadFile;
 import meridian.operator.OperatorException;
@@ -43,6 +44,10 @@ public final class Bench {
     public Bench(Workload workload, BenchOptions options, PrintStream out) {
         if (options.layout == Layout.COMPACT && workload.replicas() > 0) {
             throw new OperatorException("a workload with 'replicas' needs the spread layout");
+        }
+        if (options.faults != null && workload.has(Fault.Action.CORRUPT_STATE)) {
+            throw new OperatorException(
+                    "corrupt_state cannot be left to --faults: only a replica that the benchmark has corrupted may be fenced");
         }
         this.workload = workload;
         this.options = options;
@@ -89,7 +94,13 @@ public final class Bench {
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
             Report report = new Run(
-                            workload, workspace, testbed, load, new DeclaredOutages(options.outages), this::progress)
+                            workload,
+                            workspace,
+                            testbed,
+                            load,
+                            new DeclaredOutages(options.outages),
+                            options.faults,
+                            this::progress)
                     .perform(operatorPassword, Setup.of(testbed.cluster().config(), this::unusualFlags));
             publish(report, workspace);
             return report;

@@ -39,8 +39,10 @@ public final class BenchCommand implements Subcommand {
     @Override
     public Integer call() throws Exception {
         if (coreOnly) {
-            timeCore(read());
-            return 0;
+            if (options.faults != null) {
+                throw new OperatorException("--core-only makes no faults, so it cannot have --faults");
+            }
+            return timeCore(read()).missed().isEmpty() ? 0 : 1;
         }
         if (threads != null) {
             throw new OperatorException("--threads needs --core-only");
@@ -48,12 +50,13 @@ public final class BenchCommand implements Subcommand {
         return new Bench(read(), options, System.out).run().passed() ? 0 : 1;
     }
 
-    private void timeCore(Workload workload) throws IOException, InterruptedException {
+    private CoreBench.Report timeCore(Workload workload) throws IOException, InterruptedException {
         CoreBench.Report report = new CoreBench(workload, Sizing.replicaHeapFlags(workload), System.out)
                 .run(threads == null ? List.of(1) : threads, options.data, options.keep);
         if (options.report != null) {
             Report.writeJson(report, options.report);
         }
+        return report;
     }
 
     private Workload read() {

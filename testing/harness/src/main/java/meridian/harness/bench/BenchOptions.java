@@ -69,6 +69,13 @@ public final class BenchOptions {
     Path outages;
 
     @Option(
+            names = "--faults",
+            paramLabel = "FILE",
+            description =
+                    "Leave the workload's faults to be made from outside. The file has a line for each, with the time at which it began, in seconds since the Unix epoch. Read after the phases.")
+    Path faults;
+
+    @Option(
             names = "--load-processes",
             paramLabel = "N",
             description = "Processes of traders. Default: by the workload's sessions and rate.")

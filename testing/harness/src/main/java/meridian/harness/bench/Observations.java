@@ -10,6 +10,7 @@ import meridian.harness.fault.LagJudge;
 import meridian.harness.fault.TimeLimits;
 import meridian.harness.load.Measurements;
 import meridian.harness.report.Figures;
+import meridian.harness.report.Mark;
 import meridian.harness.report.Report;
 import meridian.harness.traffic.Timeline;
 import meridian.harness.watch.Findings;
@@ -48,6 +49,8 @@ record Observations(
         List<String> violations = new ArrayList<>(findings.inWords());
         violations.addAll(verdict.violations());
         Figures figures = new Figures(new Timeline(workload.phases()), measurements);
+        List<Mark> marks =
+                Mark.ofRun(workload.marks(), figures, verdict.liquidationLag().p99());
         return new Report(
                 workload.name(),
                 workload.seed(),
@@ -55,9 +58,14 @@ record Observations(
                 setup.settings(),
                 violations,
                 violationCounts,
+                Mark.missed(marks),
+                marks,
                 figures.sent(),
+                figures.sent() - figures.shed(),
                 Math.max(measurements.count(Measurements.UNANSWERED), verdict.unanswered()),
                 figures.shed(),
+                figures.shedBetweenFaults(),
+                measurements.count(Measurements.CLOSES_SHED),
                 figures.rejected(),
                 verdict.fills(),
                 verdict.liquidations(),
@@ -67,9 +75,13 @@ record Observations(
                 figures.measuredRate(),
                 monitor.elections(),
                 figures.measuredLatency(),
+                figures.latencyBetweenFaults(),
                 figures.measuredQuietHalfLatency(),
                 figures.lag(Measurements.MARKETDATA_LAG),
                 figures.lag(Measurements.DROPCOPY_LAG),
+                figures.marketDataLagBetweenFaults(),
+                figures.dropCopyLagBetweenFaults(),
+                verdict.liquidationLag(),
                 figures.lag(Measurements.SEND_LATENESS),
                 figures.phases(),
                 outcomes.stream()

@@ -1,8 +1,10 @@
 package meridian.harness.bench;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,6 +14,7 @@ import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.fault.FaultOutcome;
 import meridian.harness.fault.Faults;
 import meridian.harness.fault.LagJudge;
+import meridian.harness.load.FaultWindows;
 import meridian.harness.load.IndexFeed;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.Measurements;
@@ -19,6 +22,7 @@ import meridian.harness.load.RunClock;
 import meridian.harness.load.Step;
 import meridian.harness.report.Report;
 import meridian.harness.traffic.Market;
+import meridian.harness.traffic.OfflinePositions;
 import meridian.harness.traffic.Opening;
 import meridian.harness.traffic.Passwords;
 import meridian.harness.traffic.Timeline;
@@ -55,6 +59,10 @@ final class Run {
     private final Testbed testbed;
     private final LoadGenerator load;
     private final DeclaredOutages declaredOutages;
+
+    /** Null if the benchmark makes the faults itself. */
+    private final Path outsideFaults;
+
     private final Consumer<String> progress;
     private final Passwords passwords = Passwords.random();
 
@@ -64,7 +72,9 @@ final class Run {
             Testbed testbed,
             LoadGenerator load,
             DeclaredOutages declaredOutages,
+            Path outsideFaults,
             Consumer<String> progress) {
+        this.outsideFaults = outsideFaults;
         this.declaredOutages = declaredOutages;
         this.workload = workload;
         this.workspace = workspace;
@@ -75,7 +85,7 @@ final class Run {
     }
 
     Report perform(String operatorPassword, Setup setup) throws Exception {
-        try (Checker checker = new Checker(workspace.evidence(), workload.audience() > 0);
+        try (Checker checker = new Checker(workspace.evidence(), workload.audience() > 0, workload.accounts());
                 SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.evidence(), checker)) {
             Observations seen = trade(operatorPassword, sequence);
             workspace.stopProcesses();
@@ -90,7 +100,7 @@ final class Run {
     private Observations trade(String operatorPassword, SequenceCopy sequence) throws Exception {
         try (Monitor monitor = new Monitor(testbed, load.processes());
                 OperatorClient operator = connect(Market.OPERATOR_SESSION, operatorPassword);
-                Faults faults = new Faults(workload, testbed, monitor, operator, progress)) {
+                Faults faults = new Faults(workload, testbed, monitor, operator, outsideFaults, progress)) {
             progress.accept("opening the market");
             new Opening(workload, passwords, operator).open();
             try (IndexFeed index = new IndexFeed(
@@ -108,7 +118,7 @@ final class Run {
                 load.perform(Step.RUN, startNanos, PATIENCE.plusNanos(10 * timeline.endNanos()));
                 long stolenMillis = HostSteal.millis() - stolenBefore;
                 List<FaultOutcome> outcomes = faults.outcomes();
-                if (declaredOutages.file() != null) {
+                if (declaredOutages.file() != null || outsideFaults != null) {
                     faults.awaitEveryReplica();
                 }
 
@@ -116,9 +126,13 @@ final class Run {
                 List<HashReport> hashes = finalHashes();
                 faults.switches().forEach(change -> hashes.addAll(change.hashes()));
                 monitor.lookOnceMore();
-                Measurements measurements = load.finish();
+                Measurements measurements = load.finish(new FaultWindows(outcomes.stream()
+                        .filter(FaultOutcome::landed)
+                        .map(outcome -> (outcome.beganNanos() - startNanos) / 1_000_000)
+                        .toList()));
                 sequence.copyThrough(testbed.head());
-                Set<Integer> unrecorded = Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION);
+                Set<Integer> unrecorded = new HashSet<>(Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION));
+                new OfflinePositions(workload).sessionIds().forEach(unrecorded::add);
                 var outages = new ArrayList<>(faults.outages());
                 outages.addAll(declaredOutages.read());
                 var evidence =
@@ -136,6 +150,10 @@ final class Run {
         progress.accept(String.format("connecting %,d sessions", workload.sessions()));
         load.assign(workload, passwords, testbed.cluster().config());
         load.perform(Step.CONNECT, 0, PATIENCE);
+        if (workload.offlinePositions() > 0) {
+            progress.accept(String.format("opening %,d offline positions", workload.offlinePositions()));
+            load.perform(Step.OPEN_OFFLINE_POSITIONS, 0, UNLIMITED);
+        }
         progress.accept(String.format("placing %,d orders", workload.restingOrders()));
         load.perform(Step.OPEN_POSITIONS, 0, UNLIMITED);
         load.perform(Step.FILL_BOOKS, 0, UNLIMITED);

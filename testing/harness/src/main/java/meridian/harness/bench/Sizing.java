@@ -38,6 +38,8 @@ record Sizing(Workload workload, int cores, boolean tls) {
     private static final long RETAINED_MESSAGES = 5_000_000;
     private static final int ORDERS_PER_GB = 600_000;
 
+    private static final int ACCOUNTS_IN_USUAL_HEAP = 200_000;
+    private static final int ACCOUNTS_PER_GB = 125_000;
     private static final int FEW_CORES = 8;
     private static final int LIGHT_RATE = 10_000;
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
@@ -61,9 +63,15 @@ record Sizing(Workload workload, int cores, boolean tls) {
         return workload.sessions() * (tls ? 2 : 1);
     }
 
-    /** Enough that the others can take the connections of one that fails. */
-    private static int frontEnds(int connections) {
-        return Math.max(1, ceilDiv(connections, MAX_SESSIONS_PER_PROCESS)) + 1;
+    /** Enough that the others can take the connections of one that fails, or of the third that fail with a zone. */
+    private int frontEnds(int connections) {
+        int needed = frontEndsLeft(connections);
+        boolean losesAZone = workload.faults().stream().anyMatch(fault -> fault.target() == Fault.Target.ZONE);
+        return needed + (losesAZone ? ceilDiv(needed, 2) : 1);
+    }
+
+    private static int frontEndsLeft(int connections) {
+        return Math.max(1, ceilDiv(connections, MAX_SESSIONS_PER_PROCESS));
     }
 
     /** In a falling market, reading the clearing firms' FIX is more work than one thread can do beside the feeds. */
@@ -83,7 +91,7 @@ record Sizing(Workload workload, int cores, boolean tls) {
     private long feedsConnections() {
         return Math.max(
                 Setting.FEEDS_CONNECTIONS.defaultValue(),
-                ceilDiv(workload.audience(), frontEnds(workload.audience()) - 1) + SPARE_CONNECTIONS);
+                ceilDiv(workload.audience(), frontEndsLeft(workload.audience())) + SPARE_CONNECTIONS);
     }
 
     /** The audience is dealt to the traders' sessions in turn, and those to accounts. */
@@ -122,11 +130,15 @@ record Sizing(Workload workload, int cores, boolean tls) {
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
     }
 
-    /** None, unless the books are too large for the usual heap. */
+    /** None, unless the books or the accounts are too many for the usual heap. */
     static List<String> replicaHeapFlags(Workload workload) {
         int capacity = Opening.capacity(workload);
-        long heapGb = 2 + ceilDiv(capacity, ORDERS_PER_GB);
-        return capacity == Opening.DEFAULT_CAPACITY ? List.of() : List.of("-Xms" + heapGb + "g", "-Xmx" + heapGb + "g");
+        int accountsGb =
+                workload.accounts() > ACCOUNTS_IN_USUAL_HEAP ? ceilDiv(workload.accounts(), ACCOUNTS_PER_GB) : 0;
+        long heapGb = 2L + ceilDiv(capacity, ORDERS_PER_GB) + accountsGb;
+        return capacity == Opening.DEFAULT_CAPACITY && accountsGb == 0
+                ? List.of()
+                : List.of("-Xms" + heapGb + "g", "-Xmx" + heapGb + "g");
     }
 
     /** On a few cores, twenty optimising compilers would take more of them than a light workload does. */

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Fault.Action;
 import meridian.harness.workload.Fault.Target;
+import meridian.harness.workload.Marks;
 import meridian.harness.workload.Mix;
 import meridian.harness.workload.Phase;
 import meridian.harness.workload.Workload;
@@ -83,7 +84,8 @@ final class ChaosPlan {
             faults.add(new Fault(tenths(atS + random.nextDouble(0.5, 3)), Action.ROLLBACK, Target.MATCHING, null));
         }
         faults.sort(Comparator.comparingDouble(Fault::atS));
-        return new Workload("chaos-" + seed, seed, 200, 80, 12, 0.5, 4_000, 40, 0, 0, 0, 0, phases, faults);
+        return new Workload(
+                "chaos-" + seed, seed, 200, 80, 12, 0.5, 4_000, 40, 0, 0, 0, 0, 0, 0, 0, Marks.NONE, phases, faults);
     }
 
     private Phase phase(double seconds, double rate, double priceMovePct, double slowReaderShare) {
@@ -103,7 +105,9 @@ final class ChaosPlan {
                 0.02,
                 0.01,
                 10,
-                slowReaderShare);
+                slowReaderShare,
+                0,
+                1.0);
     }
 
     private void drawFault() {

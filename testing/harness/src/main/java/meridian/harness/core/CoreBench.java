@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import meridian.harness.report.Mark;
+import meridian.harness.report.Summary;
 import meridian.harness.workload.Workload;
 import meridian.operator.OperatorException;
 import meridian.operator.local.Distribution;
@@ -28,6 +30,10 @@ public final class CoreBench {
             String name,
             long seed,
             long requests,
+            long executed,
+            long shed,
+            long closesShed,
+            List<String> missed,
             Map<String, Long> rejections,
             long liquidations,
             long restingOrders,
@@ -69,10 +75,16 @@ public final class CoreBench {
             }
             List<Row> rows = new ArrayList<>();
             results.forEach((threads, rounds) -> rows.add(row(threads, rounds, traffic.requests())));
+            List<Mark> marks = Mark.ofShedding(workload.marks(), traffic.shed(), traffic.shed());
+            out.println(Summary.headlineOfCore(workload.name(), traffic.shed(), traffic.requests(), marks));
             return new Report(
                     workload.name(),
                     workload.seed(),
                     traffic.requests(),
+                    traffic.requests() - traffic.shed(),
+                    traffic.shed(),
+                    traffic.closesShed(),
+                    Mark.missed(marks),
                     traffic.rejections(),
                     traffic.liquidations(),
                     traffic.restingOrders(),

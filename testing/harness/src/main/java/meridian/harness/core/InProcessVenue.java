@@ -20,6 +20,7 @@ import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.soup.OrderEntry;
 import meridian.risk.liquidation.Proposer;
@@ -44,6 +45,7 @@ final class InProcessVenue implements Proposer {
     private long measuredRequests;
     private long measuredLiquidations;
     private Response lastOperatorResponse;
+    private RejectReason lastRejection;
 
     @FunctionalInterface
     interface TraderResponses {
@@ -82,7 +84,17 @@ final class InProcessVenue implements Proposer {
         apply(RecordKind.LOGIN, sessionId, scratch, scratchLength());
     }
 
+    void logout(int sessionId) {
+        apply(RecordKind.LOGOUT, sessionId, scratch, 0);
+    }
+
+    /** Of the newest request from a trader; null if that was not rejected. */
+    RejectReason lastRejection() {
+        return lastRejection;
+    }
+
     void traderRequest(int sessionId, MutableDirectBuffer request, int length) {
+        lastRejection = null;
         if (Envelope.lacksDeadline(request, 0, length)) {
             Envelope.setDeadline(request, 0, nowNanos + OrderEntry.ORDER_LIFETIME_NANOS);
         }
@@ -132,9 +144,15 @@ final class InProcessVenue implements Proposer {
         apply(RecordKind.SERVICE, NODE_ID, message, message.capacity());
     }
 
-    Traffic.Summary summary() {
+    Traffic.Summary summary(long shed, long closesShed) {
         return new Traffic.Summary(
-                measuredRequests, measuredRejections, measuredLiquidations, core.openOrders(), core.chain());
+                measuredRequests,
+                shed,
+                closesShed,
+                measuredRejections,
+                measuredLiquidations,
+                core.openOrders(),
+                core.chain());
     }
 
     private void apply(RecordKind kind, int writerId, DirectBuffer payload, int length) {
@@ -151,9 +169,12 @@ final class InProcessVenue implements Proposer {
             return;
         }
         int template = Envelope.templateId(message, offset);
-        if (measured && template == RejectedDecoder.TEMPLATE_ID) {
+        if (template == RejectedDecoder.TEMPLATE_ID) {
             rejection.wrap(message, offset + Envelope.HEADER_BYTES, RejectedDecoder.BLOCK_LENGTH, 0);
-            measuredRejections.merge(rejection.reason().name(), 1L, Long::sum);
+            lastRejection = rejection.reason();
+            if (measured) {
+                measuredRejections.merge(lastRejection.name(), 1L, Long::sum);
+            }
         }
         measuredLiquidations += measured && template == LiquidatedDecoder.TEMPLATE_ID ? 1 : 0;
         responses.onResponse(key - Market.sessionId(0), message, offset);

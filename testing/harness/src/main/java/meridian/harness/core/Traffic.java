@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.harness.traffic.IndexPrices;
 import meridian.harness.traffic.Market;
+import meridian.harness.traffic.OfflinePositions;
 import meridian.harness.traffic.Opening;
 import meridian.harness.traffic.OrderFlow;
 import meridian.harness.traffic.Schedule;
@@ -17,8 +18,11 @@ import meridian.harness.traffic.Share;
 import meridian.harness.traffic.Timeline;
 import meridian.harness.traffic.Trader;
 import meridian.harness.workload.Workload;
+import meridian.operator.OperatorException;
 import meridian.protocol.Credential;
+import meridian.reference.check.ShedReasons;
 import meridian.risk.liquidation.Liquidator;
+import org.agrona.DirectBuffer;
 
 /** Plays a workload against an {@link InProcessVenue} in venue time, with the generator that a real run uses. */
 final class Traffic {
@@ -32,7 +36,14 @@ final class Traffic {
     private static final int RISK_REPLICAS = 2;
 
     /** The counts are of the measured phases; the open orders and the chain are those at the end. */
-    record Summary(long requests, Map<String, Long> rejections, long liquidations, long restingOrders, long chain) {}
+    record Summary(
+            long requests,
+            long shed,
+            long closesShed,
+            Map<String, Long> rejections,
+            long liquidations,
+            long restingOrders,
+            long chain) {}
 
     private final Workload workload;
     private final Timeline timeline;
@@ -46,6 +57,8 @@ final class Traffic {
     private long startNanos = Long.MAX_VALUE;
     private long nextStepNanos;
     private double reconnectsOwed;
+    private long shed;
+    private long closesShed;
 
     private Traffic(Workload workload, Tape.Writer tape) {
         this.workload = workload;
@@ -53,8 +66,7 @@ final class Traffic {
         flow = new OrderFlow(workload, new Share(0, 1));
         traders = IntStream.range(0, workload.sessions()).mapToObj(Trader::new).toArray(Trader[]::new);
         clientOrderIds = new long[traders.length];
-        venue = new InProcessVenue(
-                tape, (trader, message, offset) -> flow.onResponse(traders[trader], message, offset));
+        venue = new InProcessVenue(tape, this::onResponse);
         index = new IndexPrices(workload, venue.requestsOf(Market.PRICE_FEED_SESSION));
         liquidators = Stream.generate(() -> new Liquidator(venue, venue.nowNanos()))
                 .limit(RISK_REPLICAS)
@@ -69,7 +81,7 @@ final class Traffic {
             traffic.open();
             traffic.fillBooks();
             traffic.trade();
-            return traffic.venue.summary();
+            return traffic.venue.summary(traffic.shed, traffic.closesShed);
         }
     }
 
@@ -80,6 +92,7 @@ final class Traffic {
                 .open();
         venue.login(Market.PRICE_FEED_SESSION);
         advanceTo(venue.nowNanos() + TimeUnit.SECONDS.toNanos(1)); // Until every book has an index price.
+        openOfflinePositions();
         for (int trader = 0; trader < traders.length; trader++) {
             venue.login(Market.sessionId(trader));
         }
@@ -90,10 +103,37 @@ final class Traffic {
         }
     }
 
+    private void openOfflinePositions() {
+        OfflinePositions offline = new OfflinePositions(workload);
+        for (int number = 0; number < offline.holders(); number++) {
+            OfflinePositions.Holder holder = offline.holder(number);
+            venue.login(holder.sessionId());
+            for (int nth = 0; nth < holder.positions().size(); nth++) {
+                advanceTo(venue.nowNanos() + OPENING_GAP_NANOS);
+                holder.writeOrder(nth, flow.request(), nth + 1L);
+                venue.traderRequest(
+                        holder.sessionId(),
+                        flow.request().buffer(),
+                        flow.request().length());
+                if (venue.lastRejection() != null) {
+                    throw new OperatorException("an offline position could not be opened: " + venue.lastRejection());
+                }
+            }
+            venue.logout(holder.sessionId());
+        }
+    }
+
+    private void onResponse(int trader, DirectBuffer message, int offset) {
+        if (trader < traders.length) {
+            flow.onResponse(traders[trader], message, offset);
+        }
+    }
+
     private void fillBooks() {
         long batch = Math.min(OPENING_BATCH, Math.max(1, flow.wantedOrders() / traders.length));
+        int trader = 0;
         for (long sent = 0; sent < 2 * flow.wantedOrders() && flow.openOrders() < flow.wantedOrders(); sent++) {
-            int trader = (int) (sent / batch % traders.length);
+            trader = sent % batch == 0 ? flow.nextToOpen() : trader;
             advanceTo(venue.nowNanos() + OPENING_GAP_NANOS);
             flow.writeOpeningOrder(traders[trader], clientOrderIds[trader] + 1);
             send(trader);
@@ -102,7 +142,7 @@ final class Traffic {
 
     private void trade() {
         startNanos = venue.nowNanos();
-        int phase = 0;
+        int phase = -1;
         for (var schedule = new Schedule(workload, new Share(0, 1));
                 schedule.dueNanos() != Long.MAX_VALUE;
                 schedule.advance()) {
@@ -118,6 +158,10 @@ final class Traffic {
                 flow.write(traders[trader], clientOrderIds[trader] + 1, schedule.kind(), schedule.instrumentId());
             }
             send(trader);
+            if (timeline.isMeasured(schedule.dueNanos()) && ShedReasons.contains(venue.lastRejection())) {
+                shed++;
+                closesShed += !schedule.invalid() && flow.wasClose() ? 1 : 0;
+            }
         }
     }
 

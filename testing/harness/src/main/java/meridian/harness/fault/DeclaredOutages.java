@@ -48,7 +48,7 @@ public record DeclaredOutages(Path file) {
         return new Outage(nanos(words[0]), nanos(words[1]));
     }
 
-    private static long nanos(String seconds) {
+    static long nanos(String seconds) {
         return new BigDecimal(seconds).movePointRight(9).longValue();
     }
 }

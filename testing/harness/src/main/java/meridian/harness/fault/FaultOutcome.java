@@ -31,6 +31,14 @@ public record FaultOutcome(
         return new FaultOutcome(fault, List.of(), false, dueNanos, RunClock.now(), 0, 0);
     }
 
+    /** Its victims are not known, and it is taken to have lasted as long as the workload says. */
+    static FaultOutcome fromOutside(Fault fault, long beganNanos) {
+        return fault.forS() == null
+                ? lasting(fault, List.of(), beganNanos)
+                : new FaultOutcome(
+                        fault, List.of(), true, beganNanos, beganNanos + Math.round(fault.forS() * 1e9), 0, 0);
+    }
+
     /** For nodes that never come back. */
     static FaultOutcome lasting(Fault fault, List<String> nodes, long beganNanos) {
         return new FaultOutcome(fault, nodes, true, beganNanos, beganNanos + AFTERMATH_NANOS, 0, 0);

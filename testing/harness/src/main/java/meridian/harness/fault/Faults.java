@@ -1,6 +1,7 @@
 package meridian.harness.fault;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ import meridian.reference.check.Evidence.Outage;
 public final class Faults implements AutoCloseable {
     private final Workload workload;
     private final Testbed testbed;
+    private final Path outsideFile;
     private final Consumer<String> progress;
     private final ExecutorService threads = Executors.newCachedThreadPool(new Daemons("fault"));
     private final Health health;
@@ -42,9 +44,17 @@ public final class Faults implements AutoCloseable {
     private final Recovery recovery;
     private final Map<Integer, Disablings.Episode> downFromStart = new ConcurrentHashMap<>();
     private final List<Future<FaultOutcome>> outcomes = new ArrayList<>();
+    private OutsideFaults outside;
 
+    /** @param outsideFile where whoever makes the faults notes their times; null to make them here */
     public Faults(
-            Workload workload, Testbed testbed, Monitor monitor, OperatorClient operator, Consumer<String> progress) {
+            Workload workload,
+            Testbed testbed,
+            Monitor monitor,
+            OperatorClient operator,
+            Path outsideFile,
+            Consumer<String> progress) {
+        this.outsideFile = outsideFile;
         this.workload = workload;
         this.testbed = testbed;
         this.progress = progress;
@@ -64,8 +74,8 @@ public final class Faults implements AutoCloseable {
     /** Which node a {@code stale_disk} will fall on is not known yet, so all of its role are copied. */
     public void copyDisks() {
         workload.faults().stream()
-                .filter(fault -> fault.action() == Action.STALE_DISK)
-                .flatMap(fault -> testbed.enabled(Victims.role(fault)).stream())
+                .filter(fault -> fault.action() == Action.STALE_DISK && outsideFile == null)
+                .flatMap(fault -> Victims.candidates(testbed, fault).stream())
                 .distinct()
                 .forEach(node -> {
                     oldDisks.keep(node);
@@ -75,13 +85,20 @@ public final class Faults implements AutoCloseable {
 
     public void stopThoseDownFromStart() throws Exception {
         for (int index = 0; index < workload.faults().size(); index++) {
-            if (workload.faults().get(index).action() == Action.DOWN_FROM_START) {
+            if (workload.faults().get(index).action() == Action.DOWN_FROM_START && outsideFile == null) {
                 downFromStart.put(index, disablings.begin(workload.faults().get(index)));
             }
         }
     }
 
     public void schedule(long startNanos, long endNanos) {
+        if (outsideFile != null) {
+            outside = new OutsideFaults(outsideFile, startNanos, endNanos);
+            workload.faults()
+                    .forEach(fault -> progress.accept("from outside: " + fault + " is due at "
+                            + OutsideFaults.seconds(startNanos + Math.round(fault.atS() * 1e9))));
+            return;
+        }
         for (int index = 0; index < workload.faults().size(); index++) {
             Fault fault = workload.faults().get(index);
             Disablings.Episode alreadyDown = downFromStart.get(index);
@@ -115,6 +132,9 @@ public final class Faults implements AutoCloseable {
 
     /** Waits until every fault is over. They come in the workload's order. */
     public List<FaultOutcome> outcomes() throws InterruptedException, ExecutionException {
+        if (outside != null) {
+            return outside.outcomes(workload.faults(), testbed.findings());
+        }
         List<FaultOutcome> all = new ArrayList<>();
         for (Future<FaultOutcome> outcome : outcomes) {
             all.add(outcome.get());

@@ -38,7 +38,12 @@ final class Victims {
         random = new Random(seed);
     }
 
-    static NodeRole role(Fault fault) {
+    /** The running nodes that the fault could fall on. */
+    static List<NodeConfig> candidates(Testbed testbed, Fault fault) {
+        return fault.target().isOneNode() ? testbed.enabled(role(fault)) : testbed.enabled();
+    }
+
+    private static NodeRole role(Fault fault) {
         return switch (fault.target()) {
             case LEADER, FOLLOWER -> NodeRole.SEQUENCER;
             case GATEWAY -> fault.action() == Action.CORRUPT_STATE ? NodeRole.GATEWAY : NodeRole.ORDERS;
@@ -50,8 +55,7 @@ final class Victims {
     /** Waits, if need be, for a node that fits. The result is disabled and hurt, and holds each node's last status. */
     List<NodeStatus> claim(Fault fault) {
         return Await.found("a " + Fault.label(fault.target()) + " to aim at", PATIENCE, "none fits", () -> {
-            List<NodeConfig> running = fault.target() == Target.ALL ? testbed.enabled() : testbed.enabled(role(fault));
-            List<NodeStatus> statuses = testbed.cluster().statuses(running);
+            List<NodeStatus> statuses = testbed.cluster().statuses(candidates(testbed, fault));
             statuses.forEach(monitor::note);
             return Optional.of(claimAmong(statuses, serving(fault), fault)).filter(claimed -> !claimed.isEmpty());
         });
@@ -65,15 +69,20 @@ final class Victims {
     }
 
     private synchronized List<NodeStatus> claimAmong(List<NodeStatus> statuses, Set<String> serving, Fault fault) {
-        List<NodeStatus> chosen = fault.target() == Target.ALL
-                ? statuses
-                : choose(fault, statuses, serving).stream().toList();
+        List<NodeStatus> chosen = switch (fault.target()) {
+            case ALL -> statuses;
+            case ZONE -> inLeadersZone(statuses);
+            default -> choose(fault, statuses, serving).stream().toList();
+        };
+        if (fault.losesSequencerData() && !mayLoseData(chosen)) {
+            return List.of();
+        }
         List<NodeStatus> claimed = new ArrayList<>();
         for (NodeStatus status : chosen) {
             if (testbed.disable(status.node())) {
                 health.hurt(status.node());
                 claimed.add(status);
-                if (fault.losesSequencerData()) {
+                if (fault.losesSequencerData() && status.node().has(NodeRole.SEQUENCER)) {
                     sequencersWithoutData.add(status.node());
                 }
             }
@@ -81,11 +90,23 @@ final class Victims {
         return claimed;
     }
 
-    private Optional<NodeStatus> choose(Fault fault, List<NodeStatus> statuses, Set<String> serving) {
+    private boolean mayLoseData(List<NodeStatus> chosen) {
         int minority = (testbed.cluster().config().nodes(NodeRole.SEQUENCER).size() - 1) / 2;
-        if (fault.losesSequencerData() && sequencersWithoutData.size() >= minority) {
-            return Optional.empty();
-        }
+        long sequencers = chosen.stream()
+                .filter(status -> status.node().has(NodeRole.SEQUENCER))
+                .count();
+        return sequencersWithoutData.size() + sequencers <= minority;
+    }
+
+    private List<NodeStatus> inLeadersZone(List<NodeStatus> statuses) {
+        Zones zones = new Zones(testbed.cluster().config().nodes());
+        List<NodeConfig> zone = Cluster.leaderAmong(statuses)
+                .map(leader -> zones.inZoneOf(leader.node()))
+                .orElse(List.of());
+        return statuses.stream().filter(status -> zone.contains(status.node())).toList();
+    }
+
+    private Optional<NodeStatus> choose(Fault fault, List<NodeStatus> statuses, Set<String> serving) {
         if (fault.target() == Target.LEADER) {
             return Cluster.leaderAmong(statuses);
         }
@@ -105,7 +126,7 @@ final class Victims {
 
     /** The replicas from which front ends take the output of the fault's role. */
     private Set<String> serving(Fault fault) {
-        if (fault.target() == Target.ALL) {
+        if (!fault.target().isOneNode()) {
             return Set.of();
         }
         NodeRole role = role(fault);

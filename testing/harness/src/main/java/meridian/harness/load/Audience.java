@@ -101,9 +101,9 @@ final class Audience implements Load {
     }
 
     @Override
-    public Measurements measurements() {
+    public Measurements measurements(FaultWindows faults) {
         viewers.stream().filter(viewer -> viewer.digest != null).forEach(viewer -> viewer.digest.flush());
-        lag.addTo(measurements, Measurements.MARKETDATA_LAG);
+        lag.addTo(measurements, Measurements.MARKETDATA_LAG, faults);
         measurements.add(
                 Measurements.AUDIENCE_CONNECTED,
                 viewers.stream().filter(viewer -> viewer.client.connected()).count());
@@ -163,7 +163,7 @@ final class Audience implements Load {
                     // A change that was left out is no younger than the levels before, so a long silence shows too.
                     long stampNanos = Envelope.timeNanos(message, offset);
                     lag.noteIfLate(newestSequence == 0 ? stampNanos : newestStampNanos, nowNanos);
-                    lag.onArrival(stampNanos, nowNanos);
+                    lag.onConflatedArrival(stampNanos, nowNanos);
                     newestSequence = Envelope.sequence(message, offset);
                     newestStampNanos = stampNanos;
                 }

@@ -15,7 +15,8 @@ import java.time.Duration;
 final class ControlLink implements AutoCloseable {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    record Command(Step step, long argument) {}
+    /** @param faults known only by {@link Step#FINISH} */
+    record Command(Step step, long argument, FaultWindows faults) {}
 
     private final Socket socket;
     private final DataInputStream in;

@@ -30,6 +30,7 @@ final class Floor {
     private long outstanding;
     private long abandoned;
     private long refusals;
+    private long closesShed;
     private long lastOutcomeNanos;
     private int failures;
 
@@ -88,19 +89,23 @@ final class Floor {
     }
 
     void onOutcome(
-            Trader trader, long dueNanos, long nowNanos, long readingSinceNanos, DirectBuffer outcome, int offset) {
+            Trader trader,
+            long dueNanos,
+            boolean close,
+            long nowNanos,
+            long readingSinceNanos,
+            DirectBuffer outcome,
+            int offset) {
         outstanding--;
         lastOutcomeNanos = nowNanos;
         if (dueNanos == TraderSession.UNSCHEDULED) {
             return;
         }
-        boolean shed = false;
-        if (Envelope.templateId(outcome, offset) == RejectedDecoder.TEMPLATE_ID) {
-            short reason = rejection
-                    .wrap(outcome, offset + Envelope.HEADER_BYTES, RejectedDecoder.BLOCK_LENGTH, 0)
-                    .reasonRaw();
-            rejections[reason]++;
-            shed = ShedReasons.contains(RejectReason.get(reason));
+        RejectReason reason = rejection(outcome, offset);
+        boolean shed = ShedReasons.contains(reason);
+        if (reason != null) {
+            rejections[reason.value()]++;
+            closesShed += shed && close ? 1 : 0;
         }
         boolean timed = startNanos + dueNanos >= readingSinceNanos;
         stopwatch.onOutcome(dueNanos, lastOutcomeNanos - startNanos, timed, shed);
@@ -109,9 +114,19 @@ final class Floor {
         }
     }
 
+    /** Null if the response is no rejection. */
+    RejectReason rejection(DirectBuffer response, int offset) {
+        return Envelope.templateId(response, offset) == RejectedDecoder.TEMPLATE_ID
+                ? rejection
+                        .wrap(response, offset + Envelope.HEADER_BYTES, RejectedDecoder.BLOCK_LENGTH, 0)
+                        .reason()
+                : null;
+    }
+
     /** The library had no room for an order. That counts as shed. Both times are on the timeline. */
-    void onRefused(Trader trader, long dueNanos, long nowNanos) {
+    void onRefused(Trader trader, long dueNanos, boolean close, long nowNanos) {
         refusals++;
+        closesShed += close ? 1 : 0;
         stopwatch.onRefusal(dueNanos, nowNanos);
         if (trader.isInQuietHalfOf(sessions)) {
             stopwatch.onQuietSessionsOutcome(dueNanos, nowNanos);
@@ -138,8 +153,10 @@ final class Floor {
         measurements.add(name, 1);
     }
 
-    Measurements finish() {
+    Measurements finish(FaultWindows faults) {
         stopwatch.addTo(measurements);
+        stopwatch.addBetweenFaultsTo(measurements, faults);
+        measurements.add(Measurements.CLOSES_SHED, closesShed);
         measurements.add(Measurements.UNANSWERED, outstanding + abandoned);
         if (refusals > 0) {
             measurements.add("rejected.RefusedByTheLibrary", refusals);

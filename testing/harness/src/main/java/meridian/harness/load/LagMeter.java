@@ -12,6 +12,7 @@ final class LagMeter {
     private final Timeline timeline;
     private final Histogram lag = Measurements.newHistogram();
     private final Long2ObjectHashMap<Delay> worstBySlot = new Long2ObjectHashMap<>();
+    private final WaitLog unconflated = new WaitLog();
     private long startNanos = Long.MAX_VALUE;
 
     LagMeter(NodeRole role, Timeline timeline) {
@@ -24,6 +25,14 @@ final class LagMeter {
     }
 
     void onArrival(long stampNanos, long nowNanos) {
+        if (timeline.isMeasured(stampNanos - startNanos)) {
+            unconflated.add(stampNanos - startNanos, nowNanos - stampNanos);
+        }
+        onConflatedArrival(stampNanos, nowNanos);
+    }
+
+    /** Conflation holds changes back on purpose, so such a message is no part of the lag between faults. */
+    void onConflatedArrival(long stampNanos, long nowNanos) {
         if (timeline.isMeasured(stampNanos - startNanos)) {
             Measurements.record(lag, nowNanos - stampNanos);
         }
@@ -41,7 +50,10 @@ final class LagMeter {
         }
     }
 
-    void addTo(Measurements measurements, String histogramName) {
+    void addTo(Measurements measurements, String histogramName, FaultWindows faults) {
+        Histogram between = Measurements.newHistogram();
+        unconflated.forEachOutside(faults, (stampNanos, micros, count) -> between.recordValueWithCount(micros, count));
+        measurements.add(Measurements.betweenFaults(histogramName), between);
         measurements.add(histogramName, lag);
         measurements.delays().addAll(worstBySlot.values());
     }

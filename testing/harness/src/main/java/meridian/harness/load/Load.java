@@ -12,5 +12,5 @@ interface Load {
 
     boolean hasFinishedStep(long nowNanos);
 
-    Measurements measurements();
+    Measurements measurements(FaultWindows faults);
 }

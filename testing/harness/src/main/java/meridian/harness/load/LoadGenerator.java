@@ -128,7 +128,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** Returns once every process has finished the step. */
     public void perform(Step step, long argument, Duration patience) {
         try {
-            tellAll(step, argument);
+            tellAll(new ControlLink.Command(step, argument, FaultWindows.NONE));
             for (ControlLink link : links) {
                 link.receive(Step.class, patience);
             }
@@ -137,8 +137,8 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    public Measurements finish() throws IOException {
-        tellAll(Step.FINISH, 0);
+    public Measurements finish(FaultWindows faults) throws IOException {
+        tellAll(new ControlLink.Command(Step.FINISH, 0, faults));
         Measurements total = new Measurements();
         for (int number = 0; number < links.size(); number++) {
             total.add(links.get(number).receive(Measurements.class, RESULT_PATIENCE));
@@ -158,9 +158,9 @@ public final class LoadGenerator implements AutoCloseable {
         return evidence.resolve("load-" + number + ".recording");
     }
 
-    private void tellAll(Step step, long argument) throws IOException {
+    private void tellAll(ControlLink.Command command) throws IOException {
         for (ControlLink link : links) {
-            link.send(new ControlLink.Command(step, argument));
+            link.send(command);
         }
     }
 

@@ -103,17 +103,17 @@ public final class LoadProcess implements Subcommand {
             new Daemons("control")
                     .newThread(() -> listen(control, commands, network))
                     .start();
-            obey(load, commands, network, control);
-            return load.measurements();
+            return load.measurements(obey(load, commands, network, control).faults());
         }
     }
 
-    private void obey(Load load, Queue<Command> commands, Network network, ControlLink control) throws IOException {
+    /** Returns the command to finish. */
+    private Command obey(Load load, Queue<Command> commands, Network network, ControlLink control) throws IOException {
         Command current = null;
         while (true) {
             if (current == null && (current = commands.poll()) != null) {
                 if (current.step() == Step.FINISH) {
-                    return;
+                    return current;
                 }
                 if (current.step() == Step.WATCH) {
                     System.gc(); // The sessions are all there. Moving them out of the young space later would be a

@@ -30,6 +30,7 @@ public record Measurements(
     public static final String SESSIONS_CONNECTED = "sessions_connected";
     public static final String AUDIENCE_CONNECTED = "audience_connected";
     public static final String UNANSWERED = "unanswered";
+    public static final String CLOSES_SHED = "closes_shed";
     public static final String RESTING_ORDERS = "resting_orders";
     public static final String SEND_LATENESS = "send_lateness";
     public static final String MARKETDATA_LAG = "marketdata_lag";
@@ -49,9 +50,18 @@ public record Measurements(
         return new Histogram(HIGHEST_MICROS, SIGNIFICANT_DIGITS);
     }
 
-    /** Clocks on different machines can put an effect before its cause. */
     static void record(Histogram histogram, long nanos) {
-        histogram.recordValue(Math.max(0, Math.min(nanos / 1_000, HIGHEST_MICROS)));
+        histogram.recordValue(micros(nanos));
+    }
+
+    /** Clocks on different machines can put an effect before its cause. */
+    static long micros(long nanos) {
+        return Math.max(0, Math.min(nanos / 1_000, HIGHEST_MICROS));
+    }
+
+    /** The name of the same figure without what began in the {@link FaultWindows}. */
+    public static String betweenFaults(String name) {
+        return "between_faults." + name;
     }
 
     public static String latencyIn(int phase, int second) {
@@ -65,6 +75,10 @@ public record Measurements(
     /** Traders' connections lost in the {@link #WAIT_SLOT_NANOS} that holds this time from the first phase's start. */
     static String connectionsLostAt(long nanos) {
         return CONNECTIONS_LOST + Math.floorDiv(nanos, WAIT_SLOT_NANOS);
+    }
+
+    public static String dueIn(int phase) {
+        return "due." + phase;
     }
 
     public static String answeredIn(int phase) {

@@ -108,13 +108,14 @@ final class Phases {
                 schedule.kind(),
                 schedule.instrumentId(),
                 session.hasRoomForOrders())) {
-            stopwatch.onSend(phaseIndex, schedule.dueNanos(), nanos);
-            floor.onRefused(session.trader(), schedule.dueNanos(), nanos);
+            stopwatch.onSend(schedule.dueNanos(), nanos);
+            floor.onRefused(session.trader(), schedule.dueNanos(), flow.wasClose(), nanos);
             return;
         }
         boolean resent = schedule.resent() && !session.hasFailed();
-        DirectBuffer copy = session.send(flow.request(), schedule.dueNanos(), schedule.invalid(), resent);
-        stopwatch.onSend(phaseIndex, schedule.dueNanos(), nanos);
+        boolean close = !schedule.invalid() && flow.wasClose();
+        DirectBuffer copy = session.send(flow.request(), schedule.dueNanos(), schedule.invalid(), close, resent);
+        stopwatch.onSend(schedule.dueNanos(), nanos);
         if (resent) {
             long delayNanos = resendRandom.nextBoolean() ? 0 : resendRandom.nextLong(LATEST_RESEND_NANOS);
             resends.add(new Resend(schedule.dueNanos() + delayNanos, session, copy));

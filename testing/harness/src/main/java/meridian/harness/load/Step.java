@@ -3,6 +3,7 @@ package meridian.harness.load;
 /** The stages of a run, in order. Every load process finishes one before any is told to begin the next. */
 public enum Step {
     CONNECT,
+    OPEN_OFFLINE_POSITIONS,
     OPEN_POSITIONS,
     FILL_BOOKS,
     MAKE_HISTORY,

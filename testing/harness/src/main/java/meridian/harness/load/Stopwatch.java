@@ -16,28 +16,44 @@ final class Stopwatch {
     private final Histogram[] quietHalves;
     private final long[] worstWaitsNanos;
     private final long[] lastOutcomesNanos;
+    private final long[] due;
     private final long[] answered;
     private final long[] shed;
+    private final WaitLog timedWaits = new WaitLog();
+    private final WaitLog shedWaits = new WaitLog();
 
     Stopwatch(Timeline timeline) {
         this.timeline = timeline;
-        latencies = new Histogram[timeline.phaseCount()][];
-        Arrays.setAll(
-                latencies,
-                phase -> Stream.generate(Measurements::newHistogram)
-                        .limit(timeline.phase(phase).startedSeconds())
-                        .toArray(Histogram[]::new));
+        latencies = oneForEachSecond();
         worstWaitsNanos =
                 new long[(int) ((timeline.endNanos() + DRAIN_ALLOWANCE_NANOS) / Measurements.WAIT_SLOT_NANOS)];
         lastOutcomesNanos = new long[(int) (timeline.endNanos() / Measurements.WAIT_SLOT_NANOS) + 1];
         quietHalves = Stream.generate(Measurements::newHistogram)
                 .limit(timeline.phaseCount())
                 .toArray(Histogram[]::new);
+        due = new long[timeline.phaseCount()];
         answered = new long[timeline.phaseCount()];
         shed = new long[timeline.phaseCount()];
     }
 
-    void onSend(int phase, long dueNanos, long nowNanos) {
+    private Histogram[][] oneForEachSecond() {
+        Histogram[][] histograms = new Histogram[timeline.phaseCount()][];
+        Arrays.setAll(
+                histograms,
+                phase -> Stream.generate(Measurements::newHistogram)
+                        .limit(timeline.phase(phase).startedSeconds())
+                        .toArray(Histogram[]::new));
+        return histograms;
+    }
+
+    private Histogram at(long dueNanos, Histogram[][] histograms) {
+        int phase = timeline.phaseAt(dueNanos);
+        return histograms[phase][(int) ((dueNanos - timeline.startNanos(phase)) / SECOND_NANOS)];
+    }
+
+    void onSend(long dueNanos, long nowNanos) {
+        int phase = timeline.phaseAt(dueNanos);
+        due[phase]++;
         if (timeline.phase(phase).measured()) {
             Measurements.record(sendLateness, nowNanos - dueNanos);
         }
@@ -57,13 +73,13 @@ final class Stopwatch {
     }
 
     private void record(long dueNanos, long nowNanos, boolean timed, boolean wasShed) {
-        int phase = timeline.phaseAt(dueNanos);
         if (wasShed) {
-            shed[phase]++;
+            shed[timeline.phaseAt(dueNanos)]++;
+            shedWaits.add(dueNanos, 0);
         }
         if (timed) {
-            int second = (int) ((dueNanos - timeline.startNanos(phase)) / SECOND_NANOS);
-            Measurements.record(latencies[phase][second], nowNanos - dueNanos);
+            Measurements.record(at(dueNanos, latencies), nowNanos - dueNanos);
+            timedWaits.add(dueNanos, nowNanos - dueNanos);
             int slot = (int) Math.min(nowNanos / Measurements.WAIT_SLOT_NANOS, worstWaitsNanos.length - 1);
             worstWaitsNanos[slot] = Math.max(worstWaitsNanos[slot], nowNanos - dueNanos);
             int dueSlot = (int) (dueNanos / Measurements.WAIT_SLOT_NANOS);
@@ -76,8 +92,24 @@ final class Stopwatch {
         Measurements.record(quietHalves[timeline.phaseAt(dueNanos)], nowNanos - dueNanos);
     }
 
+    void addBetweenFaultsTo(Measurements measurements, FaultWindows faults) {
+        Histogram[][] between = oneForEachSecond();
+        long[] shedBetween = new long[shed.length];
+        timedWaits.forEachOutside(
+                faults, (dueNanos, micros, count) -> at(dueNanos, between).recordValueWithCount(micros, count));
+        shedWaits.forEachOutside(faults, (dueNanos, micros, count) -> shedBetween[timeline.phaseAt(dueNanos)] += count);
+        for (int phase = 0; phase < between.length; phase++) {
+            measurements.add(Measurements.betweenFaults(Measurements.shedIn(phase)), shedBetween[phase]);
+            for (int second = 0; second < between[phase].length; second++) {
+                measurements.add(
+                        Measurements.betweenFaults(Measurements.latencyIn(phase, second)), between[phase][second]);
+            }
+        }
+    }
+
     void addTo(Measurements measurements) {
         for (int phase = 0; phase < latencies.length; phase++) {
+            measurements.add(Measurements.dueIn(phase), due[phase]);
             measurements.add(Measurements.answeredIn(phase), answered[phase]);
             measurements.add(Measurements.shedIn(phase), shed[phase]);
             measurements.add(Measurements.quietHalfLatencyIn(phase), quietHalves[phase]);

@@ -148,9 +148,9 @@ final class Subscribers implements Load {
     }
 
     @Override
-    public Measurements measurements() {
-        feedLag.addTo(measurements, Measurements.MARKETDATA_LAG);
-        clearingLag.addTo(measurements, Measurements.DROPCOPY_LAG);
+    public Measurements measurements(FaultWindows faults) {
+        feedLag.addTo(measurements, Measurements.MARKETDATA_LAG, faults);
+        clearingLag.addTo(measurements, Measurements.DROPCOPY_LAG, faults);
         return measurements;
     }
 

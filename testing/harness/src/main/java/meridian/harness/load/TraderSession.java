@@ -24,10 +24,10 @@ final class TraderSession implements SessionListener {
     private final int sessionId;
     private final Session session;
     private final int seat;
-    /** The oldest is kept apart, since it is nearly always the only one. */
+    /** Each is twice a due time, plus one for a close. The oldest is kept apart, since it is nearly always the only one. */
     private final LongArrayQueue laterDueTimes;
 
-    private long oldestDueNanos;
+    private long oldestDueTime;
     private int unanswered;
     private boolean connected;
     private boolean failed;
@@ -75,17 +75,18 @@ final class TraderSession implements SessionListener {
     }
 
     /** Takes the due time on the timeline. Returns the request exactly as it was sent if a copy is wanted, or null. */
-    DirectBuffer send(Requests request, long dueNanos, boolean invalid, boolean wantCopy) {
+    DirectBuffer send(Requests request, long dueNanos, boolean invalid, boolean close, boolean wantCopy) {
         floor.onSend(failed);
         if (failed) {
             return null;
         }
         sendingInvalid = invalid;
         copy = wantCopy ? new UnsafeBuffer(new byte[request.length()]) : null;
+        long dueTime = dueNanos << 1 | (close ? 1 : 0);
         if (unanswered++ == 0) {
-            oldestDueNanos = dueNanos;
+            oldestDueTime = dueTime;
         } else {
-            laterDueTimes.addLong(dueNanos);
+            laterDueTimes.addLong(dueTime);
         }
         session.send(request.buffer(), 0, request.length());
         askForTurn();
@@ -155,9 +156,16 @@ final class TraderSession implements SessionListener {
         nextResponse = number + 1;
         floor.flow().onResponse(trader, message, offset);
         if (Envelope.outcomeId(message, offset) != 0) {
-            floor.onOutcome(trader, oldestDueNanos, receivedNanos, readingSinceNanos, message, offset);
+            floor.onOutcome(
+                    trader,
+                    oldestDueTime >> 1,
+                    (oldestDueTime & 1) == 1,
+                    receivedNanos,
+                    readingSinceNanos,
+                    message,
+                    offset);
             if (--unanswered > 0) {
-                oldestDueNanos = laterDueTimes.pollLong();
+                oldestDueTime = laterDueTimes.pollLong();
             } else {
                 askForTurn(); // Now, while it is cached. Then it can rest until its heartbeat.
             }

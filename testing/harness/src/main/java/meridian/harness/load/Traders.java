@@ -38,6 +38,7 @@ final class Traders implements Load {
     private final OrderFlow flow;
     private final Floor floor;
     private final Phases phases;
+    private final OfflineHolders offline;
 
     private Step step = Step.FINISH;
     private long stepNanos;
@@ -61,6 +62,7 @@ final class Traders implements Load {
         Turns turns = new Turns(sessions, traders);
         floor = new Floor(flow, recorder, stopwatch, turns, workload.sessions(), workload.historyMessages() == 0);
         phases = new Phases(workload, share, floor, stopwatch, sessions);
+        offline = new OfflineHolders(assignment, network, floor);
     }
 
     @Override
@@ -83,7 +85,7 @@ final class Traders implements Load {
                 atEndOfPhases.add(Measurements.RESTING_ORDERS, flow.openOrders());
                 sessions.forEach(session -> session.setReading(true, stepNanos));
             }
-            case CONNECT, FINISH -> {}
+            case CONNECT, OPEN_OFFLINE_POSITIONS, FINISH -> {}
         }
     }
 
@@ -99,6 +101,7 @@ final class Traders implements Load {
         long waitNanos = IDLE_NANOS;
         switch (step) {
             case CONNECT -> connect();
+            case OPEN_OFFLINE_POSITIONS -> offline.doWork(nowNanos);
             case OPEN_POSITIONS, DRAIN -> sendOneEach();
             case FILL_BOOKS -> fillBooks();
             case MAKE_HISTORY -> makeHistory();
@@ -143,7 +146,7 @@ final class Traders implements Load {
     private void fillBooks() {
         long batch = Math.min(OPENING_BATCH, Math.max(1, flow.wantedOrders() / traders));
         while (booksLackOrders() && floor.outstanding() < SET_UP_WINDOW) {
-            TraderSession session = sessions.get(cursor++ % traders);
+            TraderSession session = sessions.get(flow.nextToOpen());
             for (int order = 0; order < batch && booksLackOrders(); order++, toSend--) {
                 flow.writeOpeningOrder(session.trader(), session.nextClientOrderId());
                 send(session);
@@ -166,7 +169,7 @@ final class Traders implements Load {
     }
 
     private void send(TraderSession session) {
-        session.send(flow.request(), TraderSession.UNSCHEDULED, false, false);
+        session.send(flow.request(), TraderSession.UNSCHEDULED, false, false, false);
     }
 
     @Override
@@ -174,6 +177,8 @@ final class Traders implements Load {
         boolean stalled = nowNanos - Math.max(stepNanos, floor.lastOutcomeNanos()) > PATIENCE_NANOS;
         return switch (step) {
             case CONNECT -> cursor == traders;
+            case OPEN_OFFLINE_POSITIONS ->
+                offline.left() == 0 || (stalled && nowNanos - offline.lastProgressNanos() > PATIENCE_NANOS);
             case RUN -> phases.areOver(nowNanos - startNanos);
             case FILL_BOOKS -> stalled || (floor.outstanding() == 0 && !booksLackOrders());
             default -> stalled || (floor.outstanding() == 0 && toSend == 0);
@@ -181,8 +186,11 @@ final class Traders implements Load {
     }
 
     @Override
-    public Measurements measurements() {
-        Measurements measurements = floor.finish();
+    public Measurements measurements(FaultWindows faults) {
+        Measurements measurements = floor.finish(faults);
+        if (offline.left() > 0) {
+            measurements.add(Measurements.PROBLEM + "an account could not open its offline positions", offline.left());
+        }
         measurements.add(atEndOfPhases);
         flow.counts()
                 .forEach((name, count) -> measurements.add(name, count - countsBeforePhases.getOrDefault(name, 0L)));

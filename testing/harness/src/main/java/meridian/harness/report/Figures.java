@@ -38,6 +38,21 @@ public final class Figures {
         return measurements.sumUnder("shed.");
     }
 
+    public long measuredShed() {
+        return measuredPhases()
+                .mapToObj(Measurements::shedIn)
+                .mapToLong(measurements::count)
+                .sum();
+    }
+
+    public long shedBetweenFaults() {
+        return measuredPhases()
+                .mapToObj(Measurements::shedIn)
+                .map(Measurements::betweenFaults)
+                .mapToLong(measurements::count)
+                .sum();
+    }
+
     public long rejected() {
         return measurements.sumUnder("rejected.") - shed();
     }
@@ -57,6 +72,23 @@ public final class Figures {
                 .boxed()
                 .flatMap(phase -> latencies.get(phase).stream())
                 .toList());
+    }
+
+    public Report.Latency latencyBetweenFaults() {
+        return latency(measuredPhases()
+                .boxed()
+                .flatMap(phase -> IntStream.range(0, timeline.phase(phase).startedSeconds())
+                        .mapToObj(second -> Measurements.latencyIn(phase, second)))
+                .map(name -> measurements.histogram(Measurements.betweenFaults(name)))
+                .toList());
+    }
+
+    public Report.Lag marketDataLagBetweenFaults() {
+        return lag(Measurements.betweenFaults(Measurements.MARKETDATA_LAG));
+    }
+
+    public Report.Lag dropCopyLagBetweenFaults() {
+        return lag(Measurements.betweenFaults(Measurements.DROPCOPY_LAG));
     }
 
     public Report.Lag lag(String name) {
@@ -84,10 +116,16 @@ public final class Figures {
                         timeline.phase(phase).measured(),
                         Math.round(measurements.count(Measurements.answeredIn(phase))
                                 / timeline.phase(phase).seconds()),
+                        executedRate(phase),
                         measurements.count(Measurements.shedIn(phase)),
                         latency(latencies.get(phase)),
                         lag(Measurements.quietHalfLatencyIn(phase))))
                 .toList();
+    }
+
+    private long executedRate(int phase) {
+        long executed = measurements.count(Measurements.dueIn(phase)) - measurements.count(Measurements.shedIn(phase));
+        return Math.round(executed / timeline.phase(phase).seconds());
     }
 
     public List<Report.Second> seconds() {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import meridian.harness.watch.ThreadUsage;
+import meridian.reference.check.LiquidationLag;
 
 /** A run's results. In JSON the names are in snake case, and are the contract of {@code docs/bench.md}. */
 public record Report(
@@ -17,9 +18,14 @@ public record Report(
         Map<String, Object> settings,
         List<String> violations,
         Map<String, Long> violationCounts,
+        List<String> missed,
+        List<Mark> marks,
         long sent,
+        long executed,
         long unanswered,
         long shed,
+        long shedBetweenFaults,
+        long closesShed,
         long rejected,
         long fills,
         long liquidations,
@@ -29,9 +35,13 @@ public record Report(
         long rateAchieved,
         int elections,
         Latency latencyUs,
+        Latency latencyBetweenFaultsUs,
         Lag quietHalfLatencyUs,
         Lag marketdataLagUs,
         Lag dropcopyLagUs,
+        Lag marketdataLagBetweenFaultsUs,
+        Lag dropcopyLagBetweenFaultsUs,
+        LiquidationLag liquidationLagUs,
         Lag sendLatenessUs,
         List<PhaseResult> phases,
         List<FaultResult> faults,
@@ -53,6 +63,7 @@ public record Report(
             double seconds,
             boolean measured,
             long rateAchieved,
+            long executedRate,
             long shed,
             Latency latencyUs,
             Lag quietHalfLatencyUs) {}
@@ -90,6 +101,10 @@ public record Report(
     public record Second(double atS, long timed, long p50Us, long p99Us, long maxUs) {}
 
     public boolean passed() {
+        return keptThePromises() && missed.isEmpty();
+    }
+
+    boolean keptThePromises() {
         return violations.isEmpty() && unanswered == 0;
     }
 

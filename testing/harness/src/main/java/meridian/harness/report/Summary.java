@@ -1,11 +1,13 @@
 package meridian.harness.report;
 
 import java.util.Formatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import meridian.harness.watch.Findings;
+import meridian.reference.check.LiquidationLag;
 
 /** A report for people. The figures that matter most come last, where a terminal leaves them in view. */
 public final class Summary {
@@ -19,6 +21,7 @@ public final class Summary {
         describePhases(report, out);
         describeIncidents(report, out);
         describeTotals(report, out);
+        report.marks().forEach(mark -> out.format("Mark          %s%n", mark.inWords()));
         return out + headline(report);
     }
 
@@ -45,9 +48,10 @@ public final class Summary {
         int number = 1;
         for (Report.PhaseResult phase : report.phases()) {
             out.format(
-                    "Phase %-7d %,d/s, %s, %,d shed%s%n",
+                    "Phase %-7d %,d/s, %,d/s executed, %s, %,d shed%s%n",
                     number++,
                     phase.rateAchieved(),
+                    phase.executedRate(),
                     latency(phase.latencyUs()),
                     phase.shed(),
                     phase.measured() ? "" : " (warm-up)");
@@ -85,10 +89,11 @@ public final class Summary {
 
     private static void describeTotals(Report report, Formatter out) {
         out.format(
-                "Counts        %,d sent, %,d unanswered, %,d shed, %,d rejected, %,d fills, %,d liquidations of %,d accounts%n",
+                "Counts        %,d sent, %,d unanswered, %,d shed (%,d closes), %,d rejected, %,d fills, %,d liquidations of %,d accounts%n",
                 report.sent(),
                 report.unanswered(),
                 report.shed(),
+                report.closesShed(),
                 report.rejected(),
                 report.fills(),
                 report.liquidations(),
@@ -100,20 +105,51 @@ public final class Summary {
                 "Lag           market data %s; drop copy %s; the generator's own %s%n",
                 lag(report.marketdataLagUs()), lag(report.dropcopyLagUs()), lag(report.sendLatenessUs()));
         out.format("Orders        %,d/s, %s%n", report.rateAchieved(), latency(report.latencyUs()));
+        if (!report.faults().isEmpty()) {
+            out.format("              between faults: %s%n", latency(report.latencyBetweenFaultsUs()));
+        }
+        LiquidationLag lag = report.liquidationLagUs();
+        if (lag.sampled() > 0) {
+            out.format(
+                    "Liquidation   after p50 %.1f, p99 %.1f ms, in a sample of %,d%n",
+                    lag.p50() / 1e3, lag.p99() / 1e3, lag.sampled());
+        }
     }
 
     public static String headline(Report report) {
         return String.format(
                 Locale.ROOT,
-                "%s %s: %d violations, %d unanswered, p99 %d us, worst wait %d ms",
-                report.passed() ? "PASSED" : onlyTheLoadWasLate(report) ? "NOT SHOWN" : "FAILED",
+                "%s %s: %d violations, %d unanswered, %s, p99 %d us, worst wait %d ms%s",
+                report.keptThePromises()
+                        ? passedOrMissed(report.missed())
+                        : onlyTheLoadWasLate(report) ? "NOT SHOWN" : "FAILED",
                 report.name(),
                 report.violationCounts().values().stream()
                         .mapToLong(Long::longValue)
                         .sum(),
                 report.unanswered(),
+                shedShare(report.shed(), report.sent()),
                 report.latencyUs().p99(),
-                report.latencyUs().max() / 1_000);
+                report.latencyUs().max() / 1_000,
+                names(report.missed()));
+    }
+
+    public static String headlineOfCore(String name, long shed, long requests, List<Mark> marks) {
+        List<String> missed = Mark.missed(marks);
+        return passedOrMissed(missed) + " " + name + ", the core alone: " + shedShare(shed, requests) + names(missed);
+    }
+
+    private static String passedOrMissed(List<String> missed) {
+        return missed.isEmpty() ? "PASSED" : "MISSED";
+    }
+
+    private static String names(List<String> missed) {
+        return missed.isEmpty() ? "" : "; missed " + String.join(", ", missed);
+    }
+
+    /** Rounded up, so that 0.00% means none. */
+    private static String shedShare(long shed, long sent) {
+        return String.format(Locale.ROOT, "%.2f%% shed", Math.ceil(1e4 * shed / Math.max(1, sent)) / 100);
     }
 
     private static boolean onlyTheLoadWasLate(Report report) {

@@ -1,6 +1,7 @@
 package meridian.harness.traffic;
 
 import java.util.Map;
+import meridian.harness.workload.Workload;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.LiquidatedDecoder;
@@ -8,21 +9,29 @@ import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.Side;
 import org.agrona.DirectBuffer;
 
-/** Keeps a share's traders' pictures of their own orders in step with the responses. */
+/** Keeps a share's traders' pictures of their own orders and positions in step with the responses. */
 final class Beliefs {
     private final OrderFilledDecoder fill = new OrderFilledDecoder();
     private final OrderCancelledDecoder cancellation = new OrderCancelledDecoder();
     private final SweepSize sweepSize;
+    private final Market market;
+    private final int makers;
+    private final boolean followsPositions;
     private long openOrders;
     private long sweeps;
     private long levelsCrossed;
     private long accountsLiquidated;
     private long ordersLapsed;
 
-    Beliefs(SweepSize sweepSize) {
+    Beliefs(Workload workload, SweepSize sweepSize) {
         this.sweepSize = sweepSize;
+        market = new Market(workload);
+        makers = workload.makers();
+        followsPositions =
+                workload.phases().stream().anyMatch(phase -> phase.mix().close() > 0);
     }
 
     long openOrders() {
@@ -78,6 +87,10 @@ final class Beliefs {
             trader.sweptPrice = fill.price();
             levelsCrossed++;
             sweepSize.onLevel();
+        }
+        if (followsPositions && trader.number >= makers && market.isPerpetual(fill.instrumentId())) {
+            long lots = fill.quantity() / Market.LOT;
+            trader.positions.add(fill.instrumentId(), fill.side() == Side.Buy ? lots : -lots);
         }
         if (fill.openQuantity() == 0) {
             forget(trader, fill.orderRef());

@@ -59,6 +59,11 @@ public final class Market {
         return Math.round(instrumentId * share) > Math.round((instrumentId - 1) * share);
     }
 
+    /** The busiest first. */
+    int[] perpetualIds() {
+        return perpetualIds.clone();
+    }
+
     int perpetuals() {
         return perpetualIds.length;
     }
@@ -71,8 +76,14 @@ public final class Market {
         return isPerpetual(instrumentId) ? 0 : SPOT_QUOTE_ASSET + 1 + instrumentId % baseAssets();
     }
 
+    /** The first traders are the makers. Each has an account to itself, and the others are dealt to the rest. */
     int accountId(int trader) {
-        return trader % workload.accounts() + 1;
+        int makers = workload.makers();
+        return 1 + (trader < makers ? trader : makers + (trader - makers) % (workload.accounts() - makers));
+    }
+
+    boolean isMaker(int accountId) {
+        return accountId <= workload.makers();
     }
 
     boolean cancelsOnDisconnect(int trader) {
@@ -80,12 +91,14 @@ public final class Market {
     }
 
     boolean isLeveraged(int accountId) {
-        return perpetualIds.length > 0 && accountId % LEVERAGED_ONE_IN == 0;
+        return perpetualIds.length > 0
+                && !isMaker(accountId)
+                && (accountId - workload.makers()) % LEVERAGED_ONE_IN == 0;
     }
 
     /** Leveraged accounts come in pairs, one long and one short, that open their positions against each other. */
     boolean isLong(int leveragedAccountId) {
-        return leveragedAccountId / LEVERAGED_ONE_IN % 2 == 1;
+        return (leveragedAccountId - workload.makers()) / LEVERAGED_ONE_IN % 2 == 1;
     }
 
     int leveragedInstrumentId(int leveragedAccountId) {
@@ -98,7 +111,7 @@ public final class Market {
         return notional * (INITIAL_MARGIN_BPS + 50 + pair(leveragedAccountId) % 11 * 25) / 10_000;
     }
 
-    private static int pair(int leveragedAccountId) {
-        return (leveragedAccountId / LEVERAGED_ONE_IN - 1) / 2;
+    private int pair(int leveragedAccountId) {
+        return ((leveragedAccountId - workload.makers()) / LEVERAGED_ONE_IN - 1) / 2;
     }
 }

@@ -12,22 +12,45 @@ final class Odds {
     private static final Mix.Kind[] KINDS = Mix.Kind.values();
 
     private final double meanGapNanos;
+    private final int makers;
     private final WeightedChoice traders;
     private final WeightedChoice instruments;
     private final WeightedChoice kinds;
+    private final WeightedChoice makersKinds;
+    private final WeightedChoice othersKinds;
 
     Odds(Workload workload, Phase phase, Share share) {
-        double[] everybody = WeightedChoice.zipf(workload.sessions(), phase.sessionZipf());
+        double[] mix = phase.mix().shares();
+        double[] ofMakers = new double[mix.length];
+        double[] ofOthers = new double[mix.length];
+        Arrays.setAll(ofMakers, kind -> KINDS[kind].isAggressive() ? 0 : mix[kind] * phase.makerShare());
+        Arrays.setAll(ofOthers, kind -> mix[kind] - ofMakers[kind]);
+        double[] everybody = weights(workload, phase, sum(ofMakers) / sum(mix));
         double[] own = IntStream.range(0, share.size(workload.sessions()))
                 .mapToDouble(nth -> everybody[share.trader(nth)])
                 .toArray();
-        meanGapNanos = 1e9
-                / (phase.rate()
-                        * Arrays.stream(own).sum()
-                        / Arrays.stream(everybody).sum());
+        meanGapNanos = 1e9 / (phase.rate() * sum(own) / sum(everybody));
+        makers = share.size(workload.makers());
         traders = new WeightedChoice(own);
         instruments = new WeightedChoice(WeightedChoice.zipf(workload.instruments(), phase.instrumentZipf()));
-        kinds = new WeightedChoice(phase.mix().shares());
+        kinds = new WeightedChoice(mix);
+        makersKinds = new WeightedChoice(ofMakers);
+        othersKinds = new WeightedChoice(ofOthers);
+    }
+
+    /** The makers come first, and together send this part of all requests. */
+    private static double[] weights(Workload workload, Phase phase, double makersPart) {
+        int makers = workload.makers();
+        double[] others = WeightedChoice.zipf(workload.sessions() - makers, phase.sessionZipf());
+        double total = sum(others);
+        return IntStream.range(0, workload.sessions())
+                .mapToDouble(trader ->
+                        trader < makers ? total * makersPart / makers : others[trader - makers] * (1 - makersPart))
+                .toArray();
+    }
+
+    private static double sum(double[] weights) {
+        return Arrays.stream(weights).sum();
     }
 
     double gapNanos(SplittableRandom random) {
@@ -42,7 +65,13 @@ final class Odds {
         return instruments.draw(random) + 1;
     }
 
+    /** Whoever sends it. */
     Mix.Kind kind(SplittableRandom random) {
         return KINDS[kinds.draw(random)];
+    }
+
+    /** @param trader counted within the share */
+    Mix.Kind kind(SplittableRandom random, int trader) {
+        return KINDS[(trader < makers ? makersKinds : othersKinds).draw(random)];
     }
 }

@@ -64,12 +64,21 @@ public final class Opening {
         for (int index = 0; index < Market.CLEARING_SESSIONS; index++) {
             openSession(Market.clearingSessionId(index), SessionKind.Clearing, 0, false);
         }
+        OfflinePositions offline = new OfflinePositions(workload);
         for (int accountId = 1; accountId <= workload.accounts(); accountId++) {
-            openAccount(accountId, assets);
+            expect(operator.openAccount(accountId, Market.clearingSessionId(accountId), MAX_OPEN_ORDERS, MAX_ICEBERGS));
+            if (!offline.isHolder(accountId)) {
+                fund(accountId, assets);
+            }
         }
         for (int trader = 0; trader < workload.sessions(); trader++) {
             int sessionId = Market.sessionId(trader);
             openSession(sessionId, SessionKind.Trader, market.accountId(trader), market.cancelsOnDisconnect(trader));
+        }
+        for (int number = 0; number < offline.holders(); number++) {
+            OfflinePositions.Holder holder = offline.holder(number);
+            expect(operator.deposit(holder.accountId(), Market.MARGIN_ASSET, holder.deposit(), ++transfers));
+            openSession(holder.sessionId(), SessionKind.Trader, holder.accountId(), false, 0);
         }
         // Last, so that no index grows stale before its feed starts.
         Listings listings = new Listings(workload);
@@ -83,18 +92,24 @@ public final class Opening {
         }
     }
 
-    private void openAccount(int accountId, int assets) {
-        long plenty = MONEY_SUPPLY / workload.accounts();
+    /** Makers share half of all the money. */
+    private void fund(int accountId, int assets) {
+        long supply = workload.makers() == 0 ? MONEY_SUPPLY : MONEY_SUPPLY / 2;
+        long plenty = supply / (market.isMaker(accountId) ? workload.makers() : workload.accounts());
         long margin = market.isLeveraged(accountId) ? market.leveragedDeposit(accountId) : plenty;
-        expect(operator.openAccount(accountId, Market.clearingSessionId(accountId), MAX_OPEN_ORDERS, MAX_ICEBERGS));
         for (int assetId = 1; assetId <= assets; assetId++) {
             expect(operator.deposit(accountId, assetId, assetId == Market.MARGIN_ASSET ? margin : plenty, ++transfers));
         }
     }
 
     private void openSession(int sessionId, SessionKind kind, int accountId, boolean cancelOnDisconnect) {
-        byte[] credential = credentials.apply(sessionId);
+
         int firmBps = kind == SessionKind.Trader && !market.isLeveraged(accountId) ? FIRM_BPS : 0;
+        openSession(sessionId, kind, accountId, cancelOnDisconnect, firmBps);
+    }
+
+    private void openSession(int sessionId, SessionKind kind, int accountId, boolean cancelOnDisconnect, int firmBps) {
+        byte[] credential = credentials.apply(sessionId);
         expect(operator.openSession(
                 sessionId,
                 kind,

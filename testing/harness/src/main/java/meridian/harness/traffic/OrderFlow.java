@@ -8,6 +8,7 @@ import meridian.harness.workload.Mix;
 import meridian.harness.workload.Mix.Kind;
 import meridian.harness.workload.Phase;
 import meridian.harness.workload.Workload;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.SelfTradeRule;
@@ -33,20 +34,22 @@ public final class OrderFlow {
 
     private final Requests request = new Requests();
     private final SweepSize sweepSize = new SweepSize();
-    private final Beliefs beliefs = new Beliefs(sweepSize);
+    private final Beliefs beliefs;
+    private final BookOwners owners;
     private final long[] sent = new long[Kind.values().length];
     private final Market market;
     private final SplittableRandom random;
     private final Odds openingOdds;
     private final int bookLevels;
-    private final long wantedOrders;
-    private final double toleranceOrders;
     private final double icebergShare;
     private final double tradedAwayShare;
+    private long wantedOrders;
+    private double toleranceOrders;
     private double marketableShare;
     private double priceMovePct;
     private double priceFactor = 1;
     private long invalidSent;
+    private Kind newestKind;
 
     public OrderFlow(Workload workload, Share share) {
         Phase first = workload.phases().get(0);
@@ -54,14 +57,14 @@ public final class OrderFlow {
         random = new SplittableRandom(share.seed(workload.seed(), 2));
         openingOdds = new Odds(workload, first, share);
         bookLevels = workload.bookLevels();
-        wantedOrders =
-                Math.round((double) workload.restingOrders() * share.size(workload.sessions()) / workload.sessions());
-        toleranceOrders = Math.max(MIN_TOLERANCE_ORDERS, wantedOrders * BOOK_SIZE_TOLERANCE);
+        beliefs = new Beliefs(workload, sweepSize);
+        owners = new BookOwners(workload, share);
         icebergShare = Math.min(MAX_ICEBERG_SHARE, RESTING_ICEBERGS / workload.restingOrders());
         Mix mix = first.mix();
-        boolean trades = mix.ioc() + mix.fok() + mix.market() > 0 && mix.limit() > mix.cancel();
+        boolean trades = mix.ioc() + mix.fok() + mix.market() + mix.close() > 0 && mix.limit() > mix.cancel();
         tradedAwayShare = trades ? Math.min(0.25, (mix.limit() - mix.cancel()) / (mix.limit() + mix.replace())) : 0;
         enter(first);
+        holdBooksAt(owners.orders(first));
     }
 
     /** Holds the result of the newest call that writes a request. */
@@ -73,6 +76,12 @@ public final class OrderFlow {
         sweepSize.aimAt(phase.sweepLevels());
         marketableShare = phase.sweepLevels();
         priceMovePct = phase.priceMovePct();
+        holdBooksAt(owners.orders(phase) * phase.restingShare());
+    }
+
+    private void holdBooksAt(double orders) {
+        wantedOrders = Math.round(orders);
+        toleranceOrders = Math.max(MIN_TOLERANCE_ORDERS, wantedOrders * BOOK_SIZE_TOLERANCE);
     }
 
     public void movePrices(double factor) {
@@ -103,6 +112,11 @@ public final class OrderFlow {
         return true;
     }
 
+    /** Who places the next batch of opening orders, counted within the share. */
+    public int nextToOpen() {
+        return owners.nextToOpen();
+    }
+
     /** Opening books look like books that have been traded: what lay nearest to the mid is gone. */
     public void writeOpeningOrder(Trader trader, long clientOrderId) {
         passive(trader, clientOrderId, openingOdds.instrumentId(random), anySide(), tradedAwayShare);
@@ -120,6 +134,10 @@ public final class OrderFlow {
     /** Returns false, and writes nothing, if what the trader wants to send is an order and there is no room for one. */
     public boolean write(Trader trader, long clientOrderId, Kind intended, int instrumentId, boolean roomForOrders) {
         Kind kind = holdingBookSize(intended, trader.openOrders.size() > 0);
+        if (kind == Kind.CLOSE && trader.positions.size() == 0) {
+            kind = Kind.IOC;
+        }
+        newestKind = kind;
         sent[kind.ordinal()]++;
         if (!roomForOrders && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
             return false;
@@ -130,8 +148,14 @@ public final class OrderFlow {
             case REPLACE -> replace(trader.openOrders, clientOrderId);
             case IOC, FOK, MARKET -> aggressive(trader, clientOrderId, instrumentId, kind);
             case MASS_CANCEL -> request.massCancel(clientOrderId, instrumentId);
+            case CLOSE -> close(trader.positions, clientOrderId, instrumentId);
         }
         return true;
+    }
+
+    /** Whether the newest call of {@link #write} was for a reduce-only order, be it one that had no room. */
+    public boolean wasClose() {
+        return newestKind == Kind.CLOSE;
     }
 
     /** Asks for an outcome and changes nothing. */
@@ -211,6 +235,18 @@ public final class OrderFlow {
             order.selfTradeRule(random.nextBoolean() ? SelfTradeRule.CancelIncoming : SelfTradeRule.CancelBoth);
         }
         trader.sentAggressor(clientOrderId);
+    }
+
+    /** For up to half of its position on that instrument, or of another if it has none there. */
+    private void close(OwnPositions positions, long clientOrderId, int instrumentId) {
+        int there = positions.indexOf(instrumentId);
+        int index = there < 0 ? random.nextInt(positions.size()) : there;
+        long held = positions.signedLots(index);
+        int lots = 1 + random.nextInt((int) Math.min(Market.LEVERAGED_POSITION_LOTS, (Math.abs(held) + 1) / 2));
+        request.order(clientOrderId, positions.instrumentId(index), held > 0 ? Side.Sell : Side.Buy, 0, lots)
+                .orderType(OrderType.Market)
+                .timeInForce(TimeInForce.ImmediateOrCancel)
+                .reduceOnly(Flag.Yes);
     }
 
     /** The density falls in a straight line from the mid to the edge of the book. */

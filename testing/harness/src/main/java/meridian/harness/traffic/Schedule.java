@@ -58,7 +58,7 @@ public final class Schedule {
     private void draw(Phase phase, Odds choices) {
         trader = choices.trader(random);
         instrumentId = choices.instrumentId(random);
-        kind = choices.kind(random);
+        kind = choices.kind(random, trader);
         invalid = random.nextDouble() < phase.invalidShare();
         resent = random.nextDouble() < phase.resendShare();
     }

@@ -6,6 +6,7 @@ import org.agrona.collections.LongArrayQueue;
 public final class Trader {
     final int number;
     final OpenOrders openOrders = new OpenOrders();
+    final OwnPositions positions = new OwnPositions();
     /** The client order IDs of aggressive orders without an outcome yet. */
     private final LongArrayQueue aggressors = new LongArrayQueue();
     /** Spares most responses a look at the queue, which would be a cache miss. */

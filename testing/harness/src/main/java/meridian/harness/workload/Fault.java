@@ -39,7 +39,13 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         FEEDS,
         QUERIES,
         CLEARING,
+        /** Every node in the leader's zone. */
+        ZONE,
         ALL;
+
+        public boolean isOneNode() {
+            return this != ZONE && this != ALL;
+        }
 
         public boolean isSequencer() {
             return this == LEADER || this == FOLLOWER;
@@ -48,7 +54,7 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         /** Whether it has a state that others could find to be wrong. */
         public boolean canBeCorrupted() {
             return switch (this) {
-                case ALL, RELAY, FEEDS, QUERIES, CLEARING -> false;
+                case ZONE, ALL, RELAY, FEEDS, QUERIES, CLEARING -> false;
                 default -> true;
             };
         }
@@ -64,13 +70,13 @@ public record Fault(double atS, Action action, Target target, Double forS) {
             case UPGRADE, ROLLBACK -> require(target == Target.MATCHING, refusal + "; use matching");
             case ROLL -> require(target == Target.ALL, refusal + "; use all");
             case TRANSFER -> require(target.isSequencer(), refusal + "; use leader");
-            case DOWN_FROM_START -> require(target != Target.ALL && target != Target.LEADER, refusal);
+            case DOWN_FROM_START -> require(target.isOneNode() && target != Target.LEADER, refusal);
             case KILL, PAUSE, ISOLATE -> {}
         }
     }
 
     public boolean losesSequencerData() {
-        return action.losesData() && target.isSequencer();
+        return action.losesData() && (target.isSequencer() || target == Target.ZONE);
     }
 
     /** The spelling in workloads and reports. */

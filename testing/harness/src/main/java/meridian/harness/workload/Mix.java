@@ -2,11 +2,21 @@ package meridian.harness.workload;
 
 import static meridian.harness.workload.WorkloadException.require;
 
+import java.util.Arrays;
 import java.util.stream.DoubleStream;
 
 /** The shares of each kind of request. They need not add up to exactly 1. */
 public record Mix(
-        double limit, double cancel, double replace, double ioc, double fok, double market, double massCancel) {
+        double limit,
+        double cancel,
+        double replace,
+        double ioc,
+        double fok,
+        double market,
+        double massCancel,
+        double close,
+        double stop,
+        double quote) {
 
     public enum Kind {
         LIMIT,
@@ -15,17 +25,29 @@ public record Mix(
         IOC,
         FOK,
         MARKET,
-        MASS_CANCEL
+        MASS_CANCEL,
+        CLOSE;
+
+        public boolean isAggressive() {
+            return this == IOC || this == FOK || this == MARKET || this == CLOSE;
+        }
     }
 
     public Mix {
-        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel)
+        require(stop == 0, "stop must be 0, because the venue has no stop orders yet");
+        require(quote == 0, "quote must be 0, because the venue has no mass quotes yet");
+        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel, close)
                 .summaryStatistics();
         require(shares.getMin() >= 0 && shares.getSum() > 0, "mix needs a share above 0, and none below");
     }
 
-    /** In the order of {@link Kind}. */
+    public Mix(double limit, double cancel, double replace, double ioc, double fok, double market, double massCancel) {
+        this(limit, cancel, replace, ioc, fok, market, massCancel, 0, 0, 0);
+    }
+
+    /** In the order of {@link Kind}. The length decides what a seed draws, so it ends before closes if there are none. */
     public double[] shares() {
-        return new double[] {limit, cancel, replace, ioc, fok, market, massCancel};
+        double[] shares = {limit, cancel, replace, ioc, fok, market, massCancel, close};
+        return close == 0 ? Arrays.copyOf(shares, Kind.CLOSE.ordinal()) : shares;
     }
 }

@@ -2,7 +2,7 @@ package meridian.harness.workload;
 
 import static meridian.harness.workload.WorkloadException.require;
 
-/** A stretch of steady traffic. Keys that are left out are 0, except that a phase is measured and Poisson. */
+/** A stretch of steady traffic. Keys that are left out are 0, except that a phase is measured and Poisson, and its books are full. */
 public record Phase(
         double seconds,
         double rate,
@@ -18,7 +18,9 @@ public record Phase(
         double resendShare,
         double invalidShare,
         double reconnectsPerS,
-        double slowReaderShare) {
+        double slowReaderShare,
+        double makerShare,
+        Double restingShare) {
 
     public enum Arrivals {
         POISSON,
@@ -28,6 +30,7 @@ public record Phase(
     public Phase {
         measured = measured == null || measured;
         arrivals = arrivals == null ? Arrivals.POISSON : arrivals;
+        restingShare = restingShare == null ? 1 : restingShare;
         require(seconds > 0, "seconds must be above 0");
         require(rate >= 0, "rate cannot be negative");
         require(
@@ -41,6 +44,8 @@ public record Phase(
         require(isShare(resendShare), "resend_share must be from 0 to 1");
         require(isShare(invalidShare), "invalid_share must be from 0 to 1");
         require(isShare(slowReaderShare), "slow_reader_share must be from 0 to 1");
+        require(isShare(makerShare), "maker_share must be from 0 to 1");
+        require(isShare(restingShare), "resting_share must be from 0 to 1");
     }
 
     public long nanos() {

@@ -19,6 +19,10 @@ public record Workload(
         long historyMessages,
         int orderSubscribers,
         int levelSubscribers,
+        int makers,
+        int offlinePositions,
+        double leveragedShare,
+        @JsonProperty("pass") Marks marks,
         @JsonProperty("phase") List<Phase> phases,
         @JsonProperty("fault") List<Fault> faults) {
     private static final int MAX_SESSIONS = 990_000;
@@ -42,6 +46,17 @@ public record Workload(
                         && (long) orderSubscribers + levelSubscribers <= MAX_SESSIONS,
                 "order_subscribers and level_subscribers must add up to between 0 and " + MAX_SESSIONS);
         require(phases != null && !phases.isEmpty(), "there must be at least one [[phase]]");
+        require(
+                makers >= 0 && makers < Math.min(sessions, accounts),
+                "makers must be from 0 to one less than sessions and accounts, since others send the aggressive orders");
+        require(makers > 0 || phases.stream().allMatch(phase -> phase.makerShare() == 0), "maker_share needs makers");
+        long places = Math.max(0, accounts - sessions) / 2 * 2 * Math.round(instruments * perpetualShare);
+        require(
+                offlinePositions >= 0 && offlinePositions <= places,
+                "offline_positions must be from 0 to " + places
+                        + ": they need perpetuals, and pairs of accounts beyond those of the sessions");
+        require(leveragedShare >= 0 && leveragedShare <= 1, "leveraged_share must be from 0 to 1");
+        marks = marks == null ? Marks.NONE : marks;
         faults = faults == null ? List.of() : faults;
     }
 

@@ -15,7 +15,23 @@ class LagMeterTest {
     @Test
     void keepsTheWorstOfWhatCameOverTwoSecondsLate() {
         Phase phase = new Phase(
-                9, 1, true, Phase.Arrivals.POISSON, 0, 0, 0, 0, new Mix(1, 0, 0, 0, 0, 0, 0), 0, 0, 0, 0, 0, 0);
+                9,
+                1,
+                true,
+                Phase.Arrivals.POISSON,
+                0,
+                0,
+                0,
+                0,
+                new Mix(1, 0, 0, 0, 0, 0, 0),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                null);
         LagMeter meter = new LagMeter(NodeRole.DROPCOPY, new Timeline(List.of(phase)));
         meter.startTimeline(0);
         meter.onArrival(SECOND, 3 * SECOND);
@@ -24,7 +40,7 @@ class LagMeterTest {
         meter.onArrival(3 * SECOND + 1, 7 * SECOND);
 
         Measurements measurements = new Measurements();
-        meter.addTo(measurements, Measurements.DROPCOPY_LAG);
+        meter.addTo(measurements, Measurements.DROPCOPY_LAG, FaultWindows.NONE);
 
         assertThat(measurements.delays())
                 .containsExactlyInAnyOrder(

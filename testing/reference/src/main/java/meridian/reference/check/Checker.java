@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import meridian.protocol.Channel;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.reference.check.Expected.Stream;
 import meridian.reference.check.Violations.Kind;
 import meridian.reference.model.Exchange;
+import meridian.reference.model.HealthWatch;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Hashing;
 
 /**
  * Judges a run (docs/checker.md). Feed it the sequence from record 1, during the run or after it, at least as far as
@@ -22,6 +25,8 @@ import org.agrona.DirectBuffer;
  */
 public final class Checker implements RecordHandler, AutoCloseable {
     private static final int MAX_SHARES = 8;
+    private static final int ACCOUNTS_WATCHED = 5_000;
+    private static final int LEAST_WATCHED_ONE_IN = 16;
 
     private final Violations violations = new Violations();
 
@@ -29,22 +34,34 @@ public final class Checker implements RecordHandler, AutoCloseable {
     private final Expected expected;
     private final Conveyor conveyor;
     private final Exchange model;
+    private final HealthWatch health;
     private final Feeder feeder;
     private long lastSequence;
     private long lastTimeNanos;
 
     /** Keeps a scratch file in the directory, of about 45 bytes a record, until it is closed. */
     public Checker(Path scratchDirectory) throws IOException {
-        this(scratchDirectory, false);
+        this(scratchDirectory, false, 0);
     }
 
-    /** @param feedDigests whether recordings may hold {@link FeedDigest}s, which takes 24 bytes more for each feed message */
-    public Checker(Path scratchDirectory, boolean feedDigests) throws IOException {
+    /**
+     * @param feedDigests whether recordings may hold {@link FeedDigest}s, which takes 24 bytes more for each feed message
+     * @param accounts about how many there will be; of many, only a sample is watched for the lag of liquidations
+     */
+    public Checker(Path scratchDirectory, boolean feedDigests, int accounts) throws IOException {
         spill = new Spill(Files.createDirectories(scratchDirectory).resolve("checker-" + UUID.randomUUID()));
         expected = new Expected(spill, violations, feedDigests);
         conveyor = new Conveyor(expected);
-        model = new Exchange(conveyor);
-        feeder = new Feeder(model);
+        model = new Exchange(this::onOutput);
+        int watchedOneIn =
+                Math.min(LEAST_WATCHED_ONE_IN, Integer.highestOneBit(Math.max(1, accounts / ACCOUNTS_WATCHED)));
+        health = new HealthWatch(model, accountId -> (Hashing.hash(accountId) & (watchedOneIn - 1)) == 0);
+        feeder = new Feeder(model, health);
+    }
+
+    private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        conveyor.onOutput(channel, key, number, message, offset, length);
+        health.onOutput(channel, key, number, message, offset, length);
     }
 
     /** The last record fed. */
@@ -101,6 +118,7 @@ public final class Checker implements RecordHandler, AutoCloseable {
                 trial.rejected.sum(),
                 fills,
                 trial.liquidations.sum(),
+                LiquidationLag.of(health.waitsNanos()),
                 switches);
     }
 

@@ -3,6 +3,7 @@ package meridian.reference.check;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.reference.model.Exchange;
+import meridian.reference.model.HealthWatch;
 import meridian.reference.model.ReadAhead;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -11,12 +12,14 @@ import org.agrona.ExpandableArrayBuffer;
 final class Feeder implements RecordHandler {
     private final Exchange model;
     private final ReadAhead readAhead;
+    private final HealthWatch health;
     private final Runnable[] held = new Runnable[ReadAhead.MAX_REQUESTS];
     private final ExpandableArrayBuffer payloads = new ExpandableArrayBuffer();
     private int count;
     private int payloadBytes;
 
-    Feeder(Exchange model) {
+    Feeder(Exchange model, HealthWatch health) {
+        this.health = health;
         this.model = model;
         readAhead = model.readAhead();
     }
@@ -32,7 +35,10 @@ final class Feeder implements RecordHandler {
             int length) {
         int copyOffset = payloadBytes;
         payloads.putBytes(copyOffset, payload, offset, length);
-        held[count++] = () -> model.onRecord(sequence, timeNanos, kind, writerId, payloads, copyOffset, length);
+        held[count++] = () -> {
+            model.onRecord(sequence, timeNanos, kind, writerId, payloads, copyOffset, length);
+            health.afterRecord(payloads, copyOffset, length);
+        };
         payloadBytes += length;
         if (kind == RecordKind.REQUEST) {
             readAhead.expect(writerId, payload, offset, length);

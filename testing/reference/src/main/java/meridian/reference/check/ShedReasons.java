@@ -18,6 +18,7 @@ public final class ShedReasons {
 
     private ShedReasons() {}
 
+    /** @param reason null for a request that was not rejected */
     public static boolean contains(RejectReason reason) {
         return REASONS.contains(reason);
     }

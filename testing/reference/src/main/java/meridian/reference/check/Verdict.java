@@ -9,7 +9,7 @@ import java.util.Map;
  * @param violations the first few of each kind, in words; empty if every promise held
  * @param violationCounts all of them, by kind
  * @param sent distinct requests, so not counting resends
- * @param shed valid orders rejected for lateness or by a rate limit
+ * @param shed valid orders rejected for one of the {@link ShedReasons}
  * @param rejected all other rejections
  * @param fills executions, each counted once
  * @param liquidations not counting the notices that only tell of a shortfall
@@ -23,6 +23,7 @@ public record Verdict(
         long rejected,
         long fills,
         long liquidations,
+        LiquidationLag liquidationLag,
         List<Switch> switches) {
 
     /** Books went over to this version of the rules at this record. */

@@ -146,7 +146,7 @@ final class Run {
             events.forEach(event -> write(event, event.party % 2 == 0 ? even : odd));
             moreToRecord.accept(even);
         }
-        try (Checker checker = new Checker(directory, true)) {
+        try (Checker checker = new Checker(directory, true, 0)) {
             for (Sequenced record : sequence) {
                 checker.onRecord(
                         record.number,
