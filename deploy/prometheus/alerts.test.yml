@@ -204,21 +204,53 @@ tests:
     input_series:
       - *leader
       - {series: 'meridian_stream_unarchived{node="a"}', values: 0x4 1x25}
-      - {series: 'meridian_undelivered_at_risk{node="b"}', values: 0x9 1x20}
-      - {series: 'meridian_undelivered_chunks_dropped_total{node="b"}', values: 0x19 1+1x10}
+      - {series: 'meridian_archive_awaits_room{node="b"}', values: 0x9 1x20}
+      - {series: 'meridian_archive_unmended{node="b"}', values: 0x9 1x20}
+      - {series: 'meridian_events_total{node="a",kind="stream_unrepaired"}', values: _x20 1x9}
     promql_expr_test:
       - {eval_time: 6m, expr: *firing, exp_samples: []}
       - eval_time: 11m
         expr: *firing
         exp_samples:
           - {labels: '{alertname="StreamNotArchived",node="a"}', value: 1}
-          - {labels: '{alertname="UndeliveredOutputAtRisk",node="b"}', value: 1}
+          - {labels: '{alertname="ArchiveWaitsForRoom",node="b"}', value: 1}
       - eval_time: 22m
         expr: *firing
         exp_samples:
           - {labels: '{alertname="StreamNotArchived",node="a"}', value: 1}
-          - {labels: '{alertname="UndeliveredOutputAtRisk",node="b"}', value: 1}
-          - {labels: '{alertname="UndeliveredOutputDropped",node="b"}', value: 1}
+          - {labels: '{alertname="ArchiveWaitsForRoom",node="b"}', value: 1}
+          - {labels: '{alertname="OutputAtRisk",node="b"}', value: 1}
+          - {labels: '{alertname="HistoryAtRisk",node="a"}', value: 1}
+
+  - name: a snapshotter stays away, and the stream fills a disk in ten hours
+    interval: 1m
+    input_series:
+      - {series: 'meridian_leader{node="a"}', values: 1x620}
+      - {series: 'up{job="meridian",node="r",role="risk+snapshotter"}', values: 0x620}
+      - {series: 'meridian_up_and_ready{node="s",role="risk+snapshotter"}', values: 1x620}
+      - {series: 'meridian_venue_disk_level{node="s",role="risk+snapshotter"}', values: 0x600 1x9 2x9}
+      - {series: 'meridian_top_writer_session{node="s"}', values: 999999x620}
+      - {series: 'meridian_top_writer_bytes_per_second{node="s"}', values: 2000000x620}
+      - {series: 'meridian_disk_free_bytes{node="a"}', values: 700-1x620}
+      - {series: 'meridian_disk_low_bytes{node="a"}', values: 100x620}
+    promql_expr_test:
+      - eval_time: 230m
+        expr: &paging 'count by (alertname, node) (ALERTS{alertstate="firing",severity="page"})'
+        exp_samples: [{labels: '{alertname="NoSpareArchive",node="r"}', value: 1}]
+      - eval_time: 245m
+        expr: *paging
+        exp_samples:
+          - {labels: '{alertname="NoSpareArchive",node="r"}', value: 1}
+          - {labels: '{alertname="DiskFillsSoon",node="a"}', value: 1}
+    alert_rule_test:
+      - eval_time: 615m
+        alertname: OrdersRefusedForDisk
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: For want of disk the venue has halted
+              top_writer: Session 999999 writes most, about 2MB a second
+              runbook: runbooks/full-disk.md
 
   - name: one machine is neglected
     interval: 1m

@@ -1,6 +1,6 @@
 # Alerts for one cluster, whose targets carry the labels `node` and `role` (see prometheus.yml). Several roles make one
 # label, such as risk+snapshotter.
-# `page` means that trading has stopped or may soon; `ticket` can wait for the morning.
+# `page` means that trading has stopped or may soon, or that one more fault would lose data; `ticket` can wait for the morning.
 # Runbooks are in docs/. After a change: promtool test rules alerts.test.yml
 groups:
   - name: meridian-trading
@@ -165,24 +165,40 @@ groups:
       - alert: StorageTrouble
         # A kind of event has no series before its first, which increase() would therefore miss.
         expr: |
-          meridian_events_total{kind=~".*(damage|damaged|failed|unreadable|unrepaired|unusable|forked|dropped)"}
+          meridian_events_total{kind=~".*(damage|damaged|failed|unreadable|unusable|forked|dropped)"}
             unless meridian_events_total == meridian_events_total offset 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}"
           runbook: monitoring.md
-      - alert: UndeliveredOutputAtRisk
-        expr: meridian_undelivered_at_risk == 1
-        labels: {severity: ticket}
+      - alert: NoSpareArchive
+        # A restart takes far less. Meanwhile the stream grows, and is the only second source of the output.
+        expr: up{job="meridian",role=~".*snapshotter.*"} unless meridian_up_and_ready == 1
+        for: 10m
+        labels: {severity: page}
         annotations:
-          summary: "{{ $labels.node }} will soon drop responses or reports that their owners have not been sent"
-          runbook: runbooks/undelivered-output.md
-      - alert: UndeliveredOutputDropped
-        expr: increase(meridian_undelivered_chunks_dropped_total[15m]) > 0
-        labels: {severity: ticket}
+          summary: "{{ $labels.node }} is not archiving, so no history is dropped and the disks fill"
+          runbook: runbooks/kept-output.md
+      - alert: ArchiveWaitsForRoom
+        expr: meridian_archive_awaits_room == 1
+        labels: {severity: page}
         annotations:
-          summary: "{{ $labels.node }} has dropped responses or reports that their owners had not been sent"
-          runbook: runbooks/undelivered-output.md
+          summary: "{{ $labels.node }} has no room for more output, so its core stands still"
+          runbook: runbooks/full-disk.md
+      - alert: OutputAtRisk
+        expr: meridian_archive_unmended > 0 or meridian_archive_replayable_gaps > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} lacks a sound copy of some output, and has not been able to get one"
+          runbook: runbooks/kept-output.md
+      - alert: HistoryAtRisk
+        expr: |
+          meridian_events_total{kind=~".*unrepaired"} unless meridian_events_total == meridian_events_total offset 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has a damaged file of the stream, and found no sound copy"
+          runbook: runbooks/kept-output.md
       - alert: StreamNotArchived
         expr: meridian_stream_unarchived == 1
         for: 2m
@@ -236,4 +252,25 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has under a tenth of its disk left, and stops when it is full"
+          runbook: runbooks/full-disk.md
+      - alert: DiskFillsSoon
+        # History goes a snapshot at a time, so a disk with less than six hours of slack pages although it might just have done.
+        expr: |
+          (predict_linear(meridian_disk_free_bytes[30m], 6 * 3600) < meridian_disk_low_bytes)
+            or (predict_linear(meridian_disk_free_bytes[5m], 3600) < meridian_disk_low_bytes)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "At the present rate the disk of {{ $labels.node }} is low within six hours, and the venue then refuses orders"
+          top_writer: &top_writer >-
+            {{ range query "topk(1, meridian_top_writer_bytes_per_second)" }}Session
+            {{ printf "meridian_top_writer_session{node='%s'}" .Labels.node | query | first | value | printf "%.0f" }}
+            writes most, about {{ humanize .Value }}B a second{{ end }}
+          runbook: runbooks/full-disk.md
+      - alert: OrdersRefusedForDisk
+        expr: max(meridian_venue_disk_level and meridian_up_and_ready == 1) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "For want of disk the venue {{ if gt $value 1.0 }}has halted{{ else }}takes only closing orders{{ end }}"
+          top_writer: *top_writer
           runbook: runbooks/full-disk.md

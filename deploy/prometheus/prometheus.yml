@@ -5,6 +5,11 @@ global:
 
 rule_files: [alerts.yml]
 
+# Prometheus tells nobody by itself. Run Alertmanager beside it, with alertmanager.yml.
+alerting:
+  alertmanagers:
+    - static_configs: [{targets: ["localhost:9093"]}]
+
 scrape_configs:
   - job_name: meridian
     scheme: https # For a cluster without keys, use http here and below, and leave out tls_config.

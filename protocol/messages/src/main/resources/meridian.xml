@@ -79,6 +79,7 @@
       <validValue name="RulesChanged">12</validValue>
       <validValue name="MarkMoved">13</validValue>
       <validValue name="SessionDisabled">14</validValue>
+      <validValue name="DisksFull">16</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="UnknownRequest">1</validValue>
@@ -123,6 +124,8 @@
       <validValue name="VenueShortfall">40</validValue>
       <validValue name="CancelUnfinished">41</validValue>
       <validValue name="Overloaded">42</validValue>
+      <validValue name="DisksLow">45</validValue>
+      <validValue name="DisksFull">46</validValue>
       <validValue name="TooManySessions">48</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
@@ -130,6 +133,11 @@
       <validValue name="ColdStart">2</validValue>
       <validValue name="RecordsGivenUp">3</validValue>
       <validValue name="Migrated">4</validValue>
+    </enum>
+    <enum name="DiskLevel" encodingType="uint8">
+      <validValue name="Ample">0</validValue>
+      <validValue name="Low">1</validValue>
+      <validValue name="Full">2</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -303,6 +311,10 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="maxOpenOrders" id="2" type="int32"/>
   </sbe:message>
+  <sbe:message name="SetRetention" id="34" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="seconds" id="2" type="int32"/>
+  </sbe:message>
   <sbe:message name="IndexPrice" id="40">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int16"/>
@@ -320,6 +332,7 @@
     <field name="rules" id="1" type="uint8"/>
     <field name="witnesses" id="2" type="NodeIds"/>
     <field name="credential" id="3" type="CredentialBytes"/>
+    <field name="retentionSeconds" id="4" type="int32" sinceVersion="3"/>
   </sbe:message>
   <!-- A risk replica lengthens the block by 8 bytes that only it reads (Echo), so a new field must leave room for them. -->
   <sbe:message name="NodeAlive" id="62">
@@ -378,6 +391,12 @@
     <field name="parentId" id="2" type="int64"/>
     <field name="cause" id="3" type="TimelineCause"/>
     <field name="clusterId" id="4" type="int64"/>
+  </sbe:message>
+  <!-- From each sequencer and relay. The venue cannot do with fewer nodes of the writer's kind than the quorum. -->
+  <sbe:message name="DiskReport" id="73" sinceVersion="3">
+    <field name="sequencer" id="1" type="Flag"/>
+    <field name="quorum" id="2" type="int16"/>
+    <field name="level" id="3" type="DiskLevel"/>
   </sbe:message>
 
   <!-- Responses. The client order ID is set on the one response that is a request's outcome, and is 0 on all others. -->

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import meridian.migration.format6.OldVenue;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.protocol.OutputHandler;
 import meridian.replica.archive.ArchiveImport;
 import meridian.replica.snapshot.SnapshotImport;
@@ -48,7 +50,7 @@ final class NewFiles {
 
     /** Makes the snapshot and the output archive. */
     void carryOver(OldRelease release, List<OldNode> nodes) throws IOException {
-        ArchiveImport archive = new ArchiveImport(ofSnapshotters());
+        ArchiveImport archive = new ArchiveImport(ofSnapshotters(), TimeUnit.NANOSECONDS.toSeconds(start.timeNanos()));
         OutputSteps output = new OutputSteps(archive, start.sequence(), start.digest());
         OldVenue venue = OldVenue.replay(release, nodes, history, output);
         venue.warnings().forEach(progress);
@@ -57,6 +59,7 @@ final class NewFiles {
         }
         Tables state = venue.tables();
         StateSteps.apply(state);
+        StateSteps.setRetention(state, cluster.get(Setting.INITIAL_RETENTION_S));
         Path snapshot =
                 SnapshotImport.write(ofReplicas(), Core.of(state, venue.chain(), OutputHandler.NOBODY), start.digest());
         check(state, SnapshotStore.read(snapshot, OutputHandler.NOBODY));

@@ -9,6 +9,7 @@ final class StateSteps {
 
     static void apply(Tables state) {
         addTimelines(state);
+        addStorage(state);
         addClearingSessions(state);
     }
 
@@ -31,5 +32,16 @@ final class StateSteps {
     /** The first leader after the migration begins the first one. */
     private static void addTimelines(Tables state) {
         state.add("timeline", "timelineId", "cause", "firstSequence", "startedNanos");
+    }
+
+    /** No outage has been counted, so running time goes on from the last record's. */
+    private static void addStorage(Tables state) {
+        state.add("storage", "outageNanos", "retentionSeconds", "diskLevel");
+        state.add("diskReport", "runningNanos", "sequencer", "quorum", "level");
+    }
+
+    /** In place of the genesis of a new cluster. */
+    static void setRetention(Tables state, long seconds) {
+        state.get("storage").row(1).set("retentionSeconds", seconds);
     }
 }

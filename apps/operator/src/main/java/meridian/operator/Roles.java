@@ -23,6 +23,7 @@ import meridian.replica.RoleFactory;
 import meridian.risk.Risk;
 import meridian.sequencer.Sequencer;
 import meridian.sequencer.rejoin.BootMemory;
+import meridian.stream.ingress.DiskReporter;
 import meridian.stream.relay.Relay;
 
 /** The one place that knows what each role runs. */
@@ -39,6 +40,9 @@ public final class Roles {
         // The other roles can serve without a disk.
         if (!role.isReplica() || node.config().has(NodeRole.SNAPSHOTTER)) {
             node.diskRoom().await();
+        }
+        if (!role.isReplica()) {
+            DiskReporter.start(node);
         }
         switch (role) {
             case SEQUENCER -> {

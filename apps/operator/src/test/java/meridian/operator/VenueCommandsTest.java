@@ -166,6 +166,17 @@ class VenueCommandsTest {
     }
 
     @Test
+    void theRetentionPeriodIsFourDaysUntilItIsSetWithItsUnit() {
+        await("the period", () -> risk().number("retention_seconds") == 4 * 86_400);
+
+        for (String unclear : List.of("7", "0d", "6m", "1.5d", "99999d")) {
+            assertThat(refusal("set-retention " + unclear)).contains("PERIOD must be", unclear);
+        }
+        succeed("set-retention 7d");
+        await("the new period", () -> risk().number("retention_seconds") == 7 * 86_400);
+    }
+
+    @Test
     void theDefaultCapacityFitsTheDefaultHeapAndALargerOneIsWarnedOfOrRefused() {
         await("the capacity", () -> risk().number("capacity") == 2_000_000 && risk().number("open_orders") > 0);
         assertThat(succeed("status")).doesNotContain("Warning");

@@ -25,6 +25,7 @@ import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
+import meridian.protocol.sbe.SetRetentionEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -143,6 +144,13 @@ public abstract class OperatorRequests {
     public CompletableFuture<Response.Done> setCapacity(int maxOpenOrders) {
         return call(buffer ->
                 new SetCapacityEncoder().wrapAndApplyHeader(buffer, 0, header()).maxOpenOrders(maxOpenOrders));
+    }
+
+    /** Sets for how long the sequence, responses and reports are kept. What is older may be deleted at once. */
+    public CompletableFuture<Response.Done> setRetention(int seconds) {
+        return call(buffer -> new SetRetentionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .seconds(seconds));
     }
 
     public CompletableFuture<Response.Done> setInstrumentStatus(int instrumentId, InstrumentStatus status) {

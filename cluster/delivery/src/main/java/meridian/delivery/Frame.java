@@ -15,7 +15,7 @@ import org.agrona.ExpandableArrayBuffer;
  * QUESTION  front end  ID        least sequence  topic       the question
  * WITHDRAW  front end  ID
  * OUTPUT    replica    after     through         venue time  the messages of those records: i32 length, i32 key, i64 number, bytes
- * PONG      replica    1 if the risk replicas are behind
+ * PONG      replica    first: 1 if the risk replicas are behind; second: 1 if the venue's disks are full
  * ANSWER    replica    ID                                    the answer
  * </pre>
  */

@@ -73,7 +73,7 @@ final class Outlet {
 
     void onFrame(Frame frame) {
         switch (frame.kind()) {
-            case PING -> reply.send(link, Kind.PONG, outlets.riskIsBehind() ? 1 : 0, 0, 0);
+            case PING -> reply.send(link, Kind.PONG, outlets.riskIsBehind() ? 1 : 0, outlets.disksAreFull() ? 1 : 0, 0);
             case QUESTION -> {
                 Question question = new Question(this, frame);
                 unanswered.put(question.id(), question);

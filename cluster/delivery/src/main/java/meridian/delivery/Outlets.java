@@ -37,6 +37,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private Admission admission = (link, audience, startSecret) -> true;
     private LongConsumer firstInCycle = nowNanos -> {};
     private BooleanSupplier riskIsBehind = () -> false;
+    private BooleanSupplier disksAreFull = () -> false;
     private boolean closed;
 
     /** @param certified the role has had all output up to this number, and none beyond */
@@ -61,6 +62,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** For a role whose front ends admit orders. They are told in the answers to their pings. */
     public void tellWhetherRiskIsBehind(BooleanSupplier isBehind) {
         riskIsBehind = isBehind;
+    }
+
+    /** Likewise. */
+    public void tellWhetherDisksAreFull(BooleanSupplier areFull) {
+        disksAreFull = areFull;
     }
 
     public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
@@ -172,6 +178,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     boolean riskIsBehind() {
         return riskIsBehind.getAsBoolean();
+    }
+
+    boolean disksAreFull() {
+        return disksAreFull.getAsBoolean();
     }
 
     void handle(Question question) {

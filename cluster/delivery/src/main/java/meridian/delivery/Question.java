@@ -14,9 +14,6 @@ public final class Question {
     /** The body is empty, and the answer a {@link Lag}. */
     public static final int LAG = 2;
 
-    /** The body is a part of a {@link DeliveryReport}, and the answer is empty. */
-    public static final int DELIVERED = 8;
-
     /** A role numbers its own topics from here. */
     public static final int FIRST_OWN_TOPIC = 16;
 

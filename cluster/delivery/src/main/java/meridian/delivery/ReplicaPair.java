@@ -172,6 +172,11 @@ public final class ReplicaPair {
         return foremost().saysThatRiskIsBehind();
     }
 
+    /** Whether the venue has halted for want of disk, by the word of the replica that is furthest ahead. */
+    public boolean disksAreFull() {
+        return foremost().saysThatDisksAreFull();
+    }
+
     /** How long the better link takes there and back, its queues included. It is very long if there is none. */
     public long roundTripNanos(long nowNanos) {
         long best = Long.MAX_VALUE;

@@ -40,6 +40,7 @@ final class Source implements LinkHandler {
     private boolean awaitsPong;
     private long roundTripNanos;
     private boolean riskIsBehind;
+    private boolean disksAreFull;
 
     Source(
             ReplicaPair pair,
@@ -81,6 +82,7 @@ final class Source implements LinkHandler {
             awaitsPong = false;
             roundTripNanos = heardNanos - pingedNanos;
             riskIsBehind = incoming.first() != 0;
+            disksAreFull = incoming.second() != 0;
             return;
         }
         if (incoming.kind() == Kind.OUTPUT) {
@@ -165,6 +167,10 @@ final class Source implements LinkHandler {
 
     boolean saysThatRiskIsBehind() {
         return isServing() && riskIsBehind;
+    }
+
+    boolean saysThatDisksAreFull() {
+        return disksAreFull;
     }
 
     long through() {

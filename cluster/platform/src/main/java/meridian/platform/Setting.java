@@ -20,27 +20,25 @@ public enum Setting {
     HISTORY_MB_PER_S(
             200, 1, 10_000, "How fast one node sends old stream files to each reader; a leader sends at half that"),
     SCRUB_MB_PER_S(4, 1, 10_000, "How fast a node reads its stream files and archived output, to find and mend damage"),
+    DISK_LOW_MB(4096, 1, 1 << 24, "With less room on sequencers or relays, the venue takes only closing orders"),
+    DISK_FULL_MB(1024, 1, 1 << 24, "With less than this, it cancels every order and halts"),
 
     // Replicas
     INITIAL_RULES(0, 0, 255, "The rule version of a new cluster; 0 is the newest that the binary has"),
     SNAPSHOT_EVERY_MESSAGES(10_000_000, 100, Long.MAX_VALUE, "A snapshot is taken after this many messages"),
     SNAPSHOT_EVERY_S(600, 1, 86_400, "or after this long"),
-    RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
+    INITIAL_RETENTION_S(
+            345_600,
+            1,
+            Integer.MAX_VALUE,
+            "How long a new cluster keeps the sequence, responses and reports; later, only set-retention changes it"),
+    RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "This much of the sequence stays even once that period is over"),
     RETAIN_MB(65_536, 4, 1 << 30, "unless it is larger than this; history that no snapshot covers always stays"),
-    // Keeps the venue trading when the stream would fill a disk while no snapshotter runs. How much time that gains was
-    // not measured. It is off because it loses responses and reports that their owners have not been sent. Turn it on
-    // only if a stop would be worse than that loss (journal/bugs/K20). While just one snapshotter runs, it lets a disk
-    // that is short of room make do with one archive (journal/bugs/R24).
-    DROP_UNARCHIVED_HISTORY(0, 0, 1, "1 loses clients' output sooner than let a disk fill while no snapshotter runs"),
     OUTPUT_ARCHIVE_MB(
             4096,
             1,
             1 << 24,
-            "Disk for compressed output on each snapshotter; beyond it only undelivered output is kept"),
-    UNDELIVERED_KEEP_S(
-            86_400, 60, 1 << 30, "Responses and reports that their owner has not been sent are kept this much longer"),
-    OUTPUT_RESERVE_MB(
-            1024, 1, 1 << 24, "unless the disk has less room than this; an alert comes at four times as much"),
+            "Each snapshotter keeps this much market data, and at least this much of responses and reports"),
     RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 

@@ -68,6 +68,7 @@ final class Announcer {
         long rules = node.cluster().get(Setting.INITIAL_RULES);
         GenesisEncoder genesis = new GenesisEncoder().wrapAndApplyHeader(buffer, 0, header);
         genesis.rules((short) (rules == 0 ? Core.newestRules() : rules));
+        genesis.retentionSeconds((int) node.cluster().get(Setting.INITIAL_RETENTION_S));
         genesis.putCredential(HexFormat.of().parseHex(node.cluster().operatorCredential()), 0, Credential.LENGTH);
         List<NodeConfig> matching = node.cluster().nodes(NodeRole.MATCHING);
         for (int i = 0; i < GenesisEncoder.witnessesLength(); i++) {

@@ -3,6 +3,7 @@ package meridian.replica;
 import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.core.view.NodeView;
+import meridian.core.view.StorageView;
 
 /**
  * What the replica's thread needs to know of the core, which it may not touch, as of one record.
@@ -27,7 +28,8 @@ record CoreSummary(
         int capacity,
         long footprintBytes,
         long roomBytes,
-        long heapNeededBytes) {
+        long heapNeededBytes,
+        StorageView storage) {
 
     static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse) {
         ControlView control = core.control();
@@ -48,6 +50,7 @@ record CoreSummary(
                 core.capacity(),
                 core.footprintBytes(),
                 core.roomBytes(),
-                core.heapNeededBytes());
+                core.heapNeededBytes(),
+                control.storage());
     }
 }

@@ -10,6 +10,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.host.Standing;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * One life of a replica's core, from the snapshot it started at until it is given up. It is for the core's thread, apart from
  * the methods at the end.
  */
-final class Follower implements RecordHandler {
+final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final int RECORDS_PER_CYCLE = 256;
     private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
@@ -43,6 +44,7 @@ final class Follower implements RecordHandler {
     private final ReadAhead readAhead;
     private final Foresight foresight;
     private final ScrubPace scrubPace = new ScrubPace();
+    private final TopWriter topWriter = new TopWriter();
     private final IntPredicate savesMarkerOf;
     private long lastTimeNanos;
     private boolean atMarker;
@@ -91,10 +93,16 @@ final class Follower implements RecordHandler {
     }
 
     /** For the record that was applied last, even while the next is being applied. Another thread may ask while it {@link #isLentOut}. */
-    Stamp stampAt(long sequence) {
+    @Override
+    public Stamp stampAt(long sequence) {
         return sequence == start.sequence()
                 ? start
                 : new Stamp(sequence, tail.digestAt(sequence), lastTimeNanos, lineage.originNanos());
+    }
+
+    @Override
+    public long runningSeconds() {
+        return core.control().storage().runningSeconds();
     }
 
     /** For any thread. */
@@ -161,6 +169,7 @@ final class Follower implements RecordHandler {
             throw new DamagedStateException("the core failed at " + sequence + ": " + e);
         }
         chains.add(sequence, core.chain());
+        topWriter.onRecord(sequence, timeNanos, kind, writerId, length);
         if (sequence == 1 || timeNanos - lastTimeNanos >= Lineage.SHORTEST_OUTAGE_NANOS) {
             lineage = lineage.with(sequence, timeNanos, timeNanos - lastTimeNanos);
         }
@@ -263,6 +272,10 @@ final class Follower implements RecordHandler {
     /** The last in this node's name that had a time, or null. */
     Echo.Announcement announcement() {
         return announcement;
+    }
+
+    TopWriter.Rate topWriter() {
+        return topWriter.top();
     }
 
     ChainHistory chains() {

@@ -12,12 +12,6 @@ public interface History {
      */
     void read(Channel channel, int key, long from, int limit, Reader reader);
 
-    /**
-     * These messages have reached their owner, so the archive may drop them before others. Reports must have reached each of the firm's
-     * engines, and a run that is empty says that there is this one. Its negative numbers are explained in {@code DeliveryReport}.
-     */
-    default void onDelivered(Channel channel, int key, int engine, long from, long through) {}
-
     interface Reader extends OutputHandler {
         /** This read is over. If it brought nothing, the output cannot be had just now; ask again shortly. */
         void onEnd();

@@ -68,6 +68,7 @@ public final class Replica implements Duty {
     private final PeerClient peers;
     private final Announcer announcer;
     private final ReplicaStatus status;
+    private final StorageWatch storage;
     private final SnapshotStore store;
     private final SnapshotLoader loader;
     private final Fencing fencing;
@@ -142,6 +143,7 @@ public final class Replica implements Duty {
         peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
         status = new ReplicaStatus(node);
+        storage = new StorageWatch(node.admin());
         fencing = new Fencing(node, peers, announcer, status, mailbox);
         store = new SnapshotStore(node.config().directory().resolve("snapshots"));
         store.deleteDrafts();
@@ -158,6 +160,7 @@ public final class Replica implements Duty {
                         keeper,
                         sources,
                         announcer,
+                        storage,
                         peers,
                         mailbox,
                         diskCheck::hasOutputPassed,
@@ -307,9 +310,16 @@ public final class Replica implements Duty {
             memory.poll(nowNanos, follower.summary()); // Before the roles open, where possible: it may pause.
         }
         if (snapshotting == null) {
-            keeper.poll(nowNanos, follower.applied(), coreThread.oldest(), Long.MAX_VALUE, () -> Long.MAX_VALUE);
+            keeper.poll(
+                    nowNanos,
+                    follower.applied(),
+                    follower.summary().storage(),
+                    coreThread.oldest(),
+                    Long.MAX_VALUE,
+                    () -> Long.MAX_VALUE);
         }
         diskCheck.judgeOldOutputOnceCertified(follower);
+        storage.update(follower, agreement.progress().current(nowNanos));
         lookForTwin();
         decideWhetherLive(nowNanos, warm);
         status.onHeldBack(archiveHoldsCoreBack());
@@ -448,6 +458,7 @@ public final class Replica implements Duty {
         agreement = null;
         laterSnapshot = null;
         twinWatch = null;
+        storage.forget();
         status.enter(state);
         coreThread
                 .stop()
@@ -486,6 +497,11 @@ public final class Replica implements Duty {
             return snapshotting == null
                     ? CompletableFuture.completedFuture(SnapshotOnDemand.NONE)
                     : snapshotting.freshSnapshot(node.clock().nanoTime());
+        }
+
+        @Override
+        public Optional<Long> keepFromSecond() {
+            return storage.keepFromSecond();
         }
 
         @Override

@@ -58,5 +58,10 @@ public interface ReplicaContext {
         return false;
     }
 
+    /** Whether the venue has halted for want of disk, as of a moment ago. */
+    default boolean disksAreFull() {
+        return false;
+    }
+
     History history();
 }

@@ -41,6 +41,7 @@ final class Snapshotting {
     private final OutputArchive archive;
     private final ArchiveRefill refill;
     private final ArchiveReplay replay;
+    private final ArchiveClock archiveClock;
     private final SnapshotOnDemand onDemand;
     private final SnapshotSchedule schedule;
     private final SnapshotTurns turns;
@@ -57,6 +58,7 @@ final class Snapshotting {
             SnapshotKeeper keeper,
             SnapshotSources sources,
             Announcer announcer,
+            StorageWatch storage,
             PeerClient peers,
             Executor replicaThread,
             BooleanSupplier mayServe,
@@ -67,6 +69,7 @@ final class Snapshotting {
         this.mayServe = mayServe;
         archive = OutputArchive.start(node, mayServe);
         needsHistoryAfter = archive.files()::needsHistoryAfter;
+        archiveClock = new ArchiveClock(node, archive, storage, peers);
         refill = archive.newRefill(peers, replicaThread, isForeign);
         replay = archive.newReplay(refill, peers, sources::earliestStart);
         schedule = new SnapshotSchedule(
@@ -129,12 +132,12 @@ final class Snapshotting {
     /** Returns where the core's thread is to put all its output. */
     ArchiveWriter begin(Follower follower) {
         coreStart = follower.start().sequence();
-        outputs = archive.writerAfter(coreStart, follower::stampAt);
+        outputs = archive.writerAfter(coreStart, follower);
         return outputs;
     }
 
     void poll(long nowNanos, Follower follower, Progress progress, long oldestRecord) {
-        archive.onVenueTime(follower.summary().timeNanos(), progress.current(nowNanos));
+        archiveClock.poll(nowNanos);
         if (mayServe.getAsBoolean()) {
             refill.poll(
                     nowNanos, coreStart); // A chunk of this history would vouch for unjudged ones at the next start.
@@ -169,7 +172,7 @@ final class Snapshotting {
         }
         boolean ownCopyMayCome = !passedOver && (writer.isWriting() || sinceMarkerNanos <= OWN_COPY_GRACE_NANOS);
         long ownThrough = ownCopyMayCome ? marker - 1 : Math.max(marker, coreStart);
-        keeper.poll(nowNanos, follower.applied(), oldestRecord, ownThrough, needsHistoryAfter);
+        keeper.poll(nowNanos, follower.applied(), core.storage(), oldestRecord, ownThrough, needsHistoryAfter);
     }
 
     void abandon() {

@@ -76,6 +76,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         state.venue.beginRecord(sequence, timeNanos);
         long gapNanos = timeNanos - state.venue.lastTimeNanos();
         state.nodes.onTimePassed(gapNanos);
+        state.storage.onTimePassed(gapNanos);
         recentStarts().onTimePassed(gapNanos, timeNanos);
         trading.indexPrices().onTimePassed(gapNanos);
         input.load(kind, writerId, payload, offset, length);

@@ -7,6 +7,7 @@ import meridian.core.trading.Liquidations;
 import meridian.core.wire.Input;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
+import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.FenceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
@@ -29,6 +30,7 @@ final class NodeRecords {
     private final GenesisDecoder genesis;
     private final NodeAliveDecoder alive;
     private final FenceDecoder fence;
+    private final DiskReportDecoder diskReport;
     private final SnapshotMarkerDecoder marker;
     private final LiquidateDecoder liquidate;
     private final ReserveClearingNumberDecoder reserve;
@@ -46,6 +48,7 @@ final class NodeRecords {
         genesis = input.bind(new GenesisDecoder()::wrap);
         alive = input.bind(new NodeAliveDecoder()::wrap);
         fence = input.bind(new FenceDecoder()::wrap);
+        diskReport = input.bind(new DiskReportDecoder()::wrap);
         marker = input.bind(new SnapshotMarkerDecoder()::wrap);
         liquidate = input.bind(new LiquidateDecoder()::wrap);
         reserve = input.bind(new ReserveClearingNumberDecoder()::wrap);
@@ -77,7 +80,10 @@ final class NodeRecords {
             admin.control().onSnapshotMarker(marker);
         } else if (input.isWhole(FenceDecoder.TEMPLATE_ID, FenceDecoder.BLOCK_LENGTH)) {
             state.fences.record(node, fence.firstDivergentSequence(), state.venue);
-        } else if (input.isWhole(GenesisDecoder.TEMPLATE_ID, GenesisDecoder.BLOCK_LENGTH)) {
+        } else if (input.isWhole(DiskReportDecoder.TEMPLATE_ID, DiskReportDecoder.BLOCK_LENGTH)) {
+            admin.control().onDiskReport(node, diskReport);
+        } else if (input.isWhole(GenesisDecoder.TEMPLATE_ID, GenesisDecoder.retentionSecondsEncodingOffset())) {
+            input.zeroIfAbsent(GenesisDecoder.retentionSecondsEncodingOffset(), GenesisDecoder.BLOCK_LENGTH);
             admin.control().onGenesis(genesis);
         } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)) {
             admin.firms().onReserveNumber(reserve);

@@ -44,6 +44,7 @@ import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.TimeInForce;
@@ -311,6 +312,11 @@ final class Requests {
                 SetCapacityDecoder.BLOCK_LENGTH,
                 new SetCapacityDecoder()::wrap,
                 control::onSetCapacity);
+        operator(
+                SetRetentionDecoder.TEMPLATE_ID,
+                SetRetentionDecoder.BLOCK_LENGTH,
+                new SetRetentionDecoder()::wrap,
+                control::onSetRetention);
     }
 
     private <D> void operator(

@@ -112,6 +112,7 @@ final class ResponseRouter implements Role {
                 frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answer);
                 frontEnds.outlets().admitOnly(new Greetings(replica.node()));
                 frontEnds.outlets().tellWhetherRiskIsBehind(replica::riskIsBehind);
+                frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);
                 frontEnds.keepReplaysTo(this::holds);
             }
         });

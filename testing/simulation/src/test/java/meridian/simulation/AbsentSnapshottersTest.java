@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
@@ -23,18 +21,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While no snapshotter runs, the stream is all there is to make clients' output from. */
 class AbsentSnapshottersTest {
-    private static final Pattern HISTORY_DROPPED = Pattern.compile("unarchived_history_dropped +at (\\d+)");
 
     private final Map<Setting, Long> changed = new EnumMap<>(Setting.class);
     private Venue venue;
     private Simulation simulation;
     private List<Machine> snapshotters;
     private long killedAt;
-    private boolean dropsUnarchivedHistory;
 
     static Stream<Arguments> seeds() {
         return Stream.of(Layout.values())
@@ -73,8 +68,10 @@ class AbsentSnapshottersTest {
     }
 
     /** The stream shrinks only after the replay, so the replay's output must fit beside it. */
-    @Test
-    void norWhenTheSnapshottersComeBackToSuchDisks() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhenTheSnapshottersComeBackToSuchDisks(boolean periodIsOver) {
+        changed.put(Setting.INITIAL_RETENTION_S, periodIsOver ? 1 : Setting.INITIAL_RETENTION_S.defaultValue());
         changed.put(Setting.OUTPUT_ARCHIVE_MB, 32L);
         openAndKillTheSnapshotters(1, Layout.COMPACT);
         while (venue.oracle.sequence() < 6_000) { // Well beyond the chain values that witnesses keep.
@@ -91,20 +88,10 @@ class AbsentSnapshottersTest {
 
         venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> Long.MAX_VALUE));
         runFor(15);
+
         simulation.awaitEveryNode();
-        assertArchivesReachBackTo(killedAt);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "K20: history that is the only source of output is kept",
-            withExceptions = AssertionError.class)
-    void theStreamNeverFillsADisk() {
-        openAndKillTheSnapshotters(1, Layout.COMPACT);
-        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
-        runFor(40);
-
-        assertThat(oldestRecord()).isGreaterThan(killedAt);
+        assertThat(venue.trace.events()).doesNotContain("archive_gap");
+        assertArchivesReachBackTo(periodIsOver ? venue.oracle.sequence() : killedAt);
     }
 
     /** What it has replayed is published only once it is certified, and is thrown away if it dies before that. */
@@ -150,7 +137,7 @@ class AbsentSnapshottersTest {
         openAndKillTheSnapshotters(seed, layout, true);
         runFor(40);
         // The run outgrows the archives, which then rightly give up their oldest market data, and nothing else.
-        venue.oracle.onOutputLostThrough(() -> Math.max(killedAt, thinnedInBothArchives()));
+        venue.oracle.onOutputLostThrough(() -> Math.max(killedAt, marketDataDroppedByBoth()));
         for (Machine snapshotter : snapshotters) {
             snapshotter.wipe();
             snapshotter.limitReplay(200);
@@ -193,7 +180,7 @@ class AbsentSnapshottersTest {
     void aSnapshotterWhoseSnapshotsAreDamagedLooksEverywhereForAnEarlyOne(long seed) {
         openAndKillTheSnapshotters(seed, Layout.COMPACT, true);
         runFor(40);
-        venue.oracle.onOutputLostThrough(() -> Math.max(killedAt, thinnedInBothArchives()));
+        venue.oracle.onOutputLostThrough(() -> Math.max(killedAt, marketDataDroppedByBoth()));
         for (Machine holder :
                 List.of(snapshotters.get(0), machines(NodeRole.MATCHING).get(0))) {
             SnapshotStore store = new SnapshotStore(holder.config().directory().resolve("snapshots"));
@@ -227,65 +214,6 @@ class AbsentSnapshottersTest {
         assertThat(gateway.admin().number("sequence")).isGreaterThanOrEqualTo(newest);
     }
 
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void theStreamKeepsToItsSizeOnceTheDisksAreNearlyFull(long seed, Layout layout) {
-        dropsUnarchivedHistory = true;
-        openAndKillTheSnapshotters(seed, layout);
-        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
-
-        runFor(40);
-
-        assertThat(oldestRecord()).isGreaterThan(killedAt);
-        assertThat(venue.trace.events()).contains("unarchived_history_dropped");
-        // History goes on being dropped until they answer.
-        venue.oracle.onOutputLostThrough(this::droppedByTheWitnessesThrough);
-        snapshotters.forEach(Machine::start);
-        simulation.awaitEveryNode();
-    }
-
-    /** They answer at once and load only later, and the witnesses must not let go of their oldest snapshot in between. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void snapshottersThatTheStreamHasLeftBehindArchiveWhatRemains(long seed, Layout layout) {
-        dropsUnarchivedHistory = true;
-        openAndKillTheSnapshotters(seed, layout);
-        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
-        runFor(40);
-        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> Long.MAX_VALUE));
-        runFor(10);
-        long earliestStart = machines(NodeRole.MATCHING).stream()
-                .map(witness -> new SnapshotStore(witness.config().directory().resolve("snapshots")))
-                .flatMapToLong(store -> LongStream.of(store.list()))
-                .filter(snapshot -> snapshot + 1 >= oldestRecord())
-                .min()
-                .orElseThrow();
-
-        // A subscriber that a burst left behind has been waiting for an archive, and for output that is now lost.
-        venue.oracle.onOutputLostThrough(() -> earliestStart);
-        snapshotters.forEach(machine -> venue.delay(machine.host(), SECONDS.toNanos(1))); // As if the state were large.
-        snapshotters.forEach(Machine::start);
-        runFor(10);
-        snapshotters.forEach(machine -> venue.delay(machine.host(), 0));
-        simulation.awaitEveryNode();
-
-        assertArchivesReachBackTo(earliestStart);
-        simulation.settle();
-    }
-
-    /** The others must hold the second copies for it. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void oneMachineThatIsShortOfRoomIsEnough(long seed, Layout layout) {
-        dropsUnarchivedHistory = true;
-        openAndKillTheSnapshotters(seed, layout);
-        machines(NodeRole.MATCHING).get(2).host().setFreeBytes(() -> 0);
-
-        runFor(40);
-
-        assertThat(oldestRecord()).isGreaterThan(killedAt);
-    }
-
     private void restartAtFullSpeed(Machine snapshotter) {
         snapshotter.process().kill();
         snapshotter.limitReplay(1_000_000);
@@ -301,14 +229,8 @@ class AbsentSnapshottersTest {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
             settings.put(Setting.RETAIN_MB, 64L);
             settings.putAll(changed);
-            if (dropsUnarchivedHistory) {
-                settings.put(Setting.DROP_UNARCHIVED_HISTORY, 1L);
-            }
             return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
         });
-        if (dropsUnarchivedHistory) {
-            venue.oracle.letTradersLoseOutput();
-        }
         simulation = new Simulation(venue);
         venue.machines.forEach(Machine::start);
         simulation.awaitOpening();
@@ -330,37 +252,27 @@ class AbsentSnapshottersTest {
                         + machine.admin().number("archived_after")));
     }
 
-    /** Not asked of the archives, or a gap that they had made themselves would excuse itself. */
-    private long droppedByTheWitnessesThrough() {
-        return venue.trace.story().stream()
-                .map(HISTORY_DROPPED::matcher)
-                .filter(Matcher::find)
-                .mapToLong(event -> Long.parseLong(event.group(1)))
-                .max()
-                .orElse(0);
+    private long marketDataDroppedByBoth() {
+        return snapshotters.stream()
+                .mapToLong(this::marketDataDroppedForItsSize)
+                .min()
+                .orElseThrow();
     }
 
-    private long thinnedInBothArchives() {
-        return snapshotters.stream().mapToLong(this::thinnedForWantOfRoom).min().orElseThrow();
-    }
-
-    /** An archive that has thinned more than it had to has no excuse. A chunk is about a sixteenth of it. */
-    private long thinnedForWantOfRoom(Machine snapshotter) {
-        List<File> files = List.of(
-                snapshotter.config().directory().resolve("output").toFile().listFiles());
-        long wholeBytes = files.stream()
+    /** An archive that has dropped more than it had to has no excuse. A chunk is about a sixteenth of it. */
+    private long marketDataDroppedForItsSize(Machine snapshotter) {
+        List<File> chunks = Stream.of(snapshotter
+                        .config()
+                        .directory()
+                        .resolve("market-data")
+                        .toFile()
+                        .listFiles())
                 .filter(file -> file.getName().contains(".output"))
-                .mapToLong(File::length)
-                .sum();
-        if (wholeBytes < venue.cluster.bytes(Setting.OUTPUT_ARCHIVE_MB) * 7 / 8) {
-            return 0;
-        }
-        return files.stream()
-                .map(File::getName)
-                .filter(name -> name.endsWith(".undelivered"))
-                .mapToLong(name -> Long.parseLong(name.split("-")[1]))
-                .max()
-                .orElse(0);
+                .sorted()
+                .toList();
+        return chunks.stream().mapToLong(File::length).sum() < venue.cluster.bytes(Setting.OUTPUT_ARCHIVE_MB) * 7 / 8
+                ? 0
+                : Long.parseLong(chunks.get(0).getName().split("-")[0]);
     }
 
     private long oldestRecord() {

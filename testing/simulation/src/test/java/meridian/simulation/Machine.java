@@ -34,6 +34,7 @@ import meridian.simulator.SimulatedAdmin;
 import meridian.simulator.SimulatedNode;
 import meridian.simulator.SimulatedProcess;
 import meridian.stream.StreamTail;
+import meridian.stream.ingress.DiskReporter;
 import meridian.stream.relay.Relay;
 
 /** One node of the cluster through all its lives, with its disk and its place on the network. */
@@ -46,6 +47,7 @@ final class Machine implements AutoCloseable {
     private final List<SimulatedNode> lives = new ArrayList<>();
     private UnaryOperator<StreamTail> pace = UnaryOperator.identity();
     private boolean corrupted;
+    private boolean reportsItsDisk;
     private long stoppedByRecord = Long.MAX_VALUE;
 
     Machine(Venue venue, NodeConfig config) {
@@ -113,6 +115,11 @@ final class Machine implements AutoCloseable {
         };
     }
 
+    /** From its next start, as a real sequencer or relay always does. */
+    void reportItsDisk() {
+        reportsItsDisk = true;
+    }
+
     void wipe() {
         Disks.wipe(config.directory());
         if (is(NodeRole.SEQUENCER)) {
@@ -133,6 +140,9 @@ final class Machine implements AutoCloseable {
         stoppedByRecord = Long.MAX_VALUE;
         try {
             Files.createDirectories(config.directory());
+            if (reportsItsDisk) {
+                DiskReporter.start(node);
+            }
             switch (config.role()) {
                 case SEQUENCER -> SimulatedConsensus.start(node, venue.log);
                 case RELAY -> Relay.start(node);

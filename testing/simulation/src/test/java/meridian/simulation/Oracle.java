@@ -61,7 +61,6 @@ final class Oracle implements RecordHandler {
     private long readersDisconnected;
     private boolean judging = true;
     private LongSupplier lostThrough = () -> 0;
-    private boolean tradersMayLose;
 
     Oracle(Trace trace) {
         this.trace = trace;
@@ -78,15 +77,10 @@ final class Oracle implements RecordHandler {
         lostThrough = sequence;
     }
 
-    /** The cluster file prefers losing traders' output to a full disk. */
-    void letTradersLoseOutput() {
-        tradersMayLose = true;
-    }
-
     /** Whether a client may be told that this message is gone. */
     boolean isLost(Channel channel, int key, long number) {
         List<byte[]> stream = output(channel, key);
-        return (channel == Channel.FEED || tradersMayLose)
+        return channel == Channel.FEED
                 && number >= 1
                 && number <= stream.size()
                 && Envelope.sequence(new UnsafeBuffer(stream.get((int) number - 1)), 0) <= lostThrough.getAsLong();

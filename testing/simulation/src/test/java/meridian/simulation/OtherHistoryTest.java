@@ -349,9 +349,9 @@ class OtherHistoryTest {
         Map<String, byte[]> found = new TreeMap<>();
         for (String name : directories) {
             Path directory = replica.config().directory().resolve(name);
-            try (Stream<Path> files = Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
+            try (Stream<Path> files = Files.isDirectory(directory) ? Files.walk(directory) : Stream.empty()) {
                 for (Path file : files.toList()) {
-                    if (file.getFileName().toString().matches("[\\d-]+\\.(snapshot|uncertified|output|undelivered)")) {
+                    if (file.getFileName().toString().matches("[\\d-]+\\.(snapshot|uncertified|output)")) {
                         found.put(name + "/" + file.getFileName(), Files.readAllBytes(file));
                     }
                 }

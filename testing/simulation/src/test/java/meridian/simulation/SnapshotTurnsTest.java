@@ -53,25 +53,24 @@ class SnapshotTurnsTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void historyIsStillDroppedWhileOneIsAwayIfTheOperatorPrefersThatToAFullDisk(long seed) {
+    void historyStaysWhileOneIsAwayEvenIfTheOthersDiskIsLow(long seed) {
         try (Venue venue = new Venue(seed, Layout.COMPACT, Fabric.Tap.NONE, SnapshotTurnsTest::keepingLittle)) {
             Simulation simulation = started(venue);
             Machine away = venue.machines(node -> node.is(NodeRole.SNAPSHOTTER)).get(0);
             Machine relay = venue.machines(node -> node.is(NodeRole.RELAY)).get(0);
             away.process().kill();
             venue.machines(node -> node.is(NodeRole.SNAPSHOTTER))
-                    .forEach(
-                            node -> node.host().setFreeBytes(() -> venue.cluster.bytes(Setting.OUTPUT_RESERVE_MB) - 1));
+                    .forEach(node -> node.host().setFreeBytes(() -> venue.cluster.bytes(Setting.DISK_FULL_MB) - 1));
             long killedAt = venue.oracle.sequence();
 
             venue.scheduler.runFor(SECONDS.toNanos(20));
-            simulation.await(() ->
-                    Optional.of("history stays").filter(why -> relay.admin().number("stream_oldest") <= killedAt));
+            assertThat(relay.admin().number("stream_oldest")).isLessThanOrEqualTo(killedAt);
 
             away.start();
             simulation.settle();
-            simulation.await(() -> Optional.of("its archive has a gap")
-                    .filter(why -> away.admin().number("archived_after") > killedAt));
+            simulation.await(() ->
+                    Optional.of("history stays").filter(why -> relay.admin().number("stream_oldest") <= killedAt));
+            assertThat(venue.trace.events()).doesNotContain("archive_gap");
         }
     }
 
@@ -86,7 +85,6 @@ class SnapshotTurnsTest {
     private static ClusterConfig keepingLittle(ClusterConfig drawn) {
         Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
         settings.put(Setting.RETAIN_MESSAGES, 0L);
-        settings.put(Setting.DROP_UNARCHIVED_HISTORY, 1L);
         return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
     }
 }

@@ -72,6 +72,7 @@ final class Venue implements AutoCloseable {
                 .set(Setting.RECENT_OUTPUT_MB, 8 << scheduler.between(0, 3))
                 .set(Setting.OUTPUT_ARCHIVE_MB, 512)
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, scheduler.between(50, 300))
+                .set(Setting.INITIAL_RETENTION_S, 1)
                 .set(Setting.RETAIN_MESSAGES, scheduler.oneIn(4) ? Long.MAX_VALUE : scheduler.between(0, 200))
                 .set(Setting.GATEWAY_TIMEOUT_MS, 2_000)
                 .set(Setting.GATEWAY_DESKS, desks)

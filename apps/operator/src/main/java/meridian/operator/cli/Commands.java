@@ -33,6 +33,7 @@ import meridian.operator.cli.venue.MoneyCommands;
 import meridian.operator.cli.venue.RulesCommands;
 import meridian.operator.cli.venue.SetCapacityCommand;
 import meridian.operator.cli.venue.SetIndexCommand;
+import meridian.operator.cli.venue.SetRetentionCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -66,6 +67,7 @@ public final class Commands {
                             MarketCommands.Resume.class,
                             MarketCommands.Delist.class,
                             SetCapacityCommand.class,
+                            SetRetentionCommand.class,
                             SetIndexCommand.class,
                             IndexFeedCommand.class)),
             new Group(

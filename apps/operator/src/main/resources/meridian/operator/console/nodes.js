@@ -29,6 +29,10 @@ function verdict(nodes, leader) {
   if (!['gateway', 'orders'].every(role => ready.some(node => hasRole(node, role)))) {
     return ['bad', `Not trading: ${whyNoOrders(nodes, ready)}${disks}`];
   }
+  const diskLevel = Math.max(...ready.map(node => node.venue_disk_level ?? 0));
+  if (diskLevel > 0) {
+    return ['bad', diskLevel > 1 ? 'Not trading: the disks are full' : 'Closing orders only: the disks are low'];
+  }
   return ready.length === nodes.length
     ? ['good', `Trading: all ${nodes.length} nodes are ready`]
     : ['warn', `Trading: ${ready.length} of ${nodes.length} nodes are ready`];

@@ -28,6 +28,7 @@ import meridian.platform.Setting;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DiskReportEncoder;
 import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -70,6 +71,7 @@ class KeyRightsTest {
             input: a marker for a snapshot              | witness risk
             input: release history                      | witness risk
             input: a liquidation                        | risk
+            input: a report on a disk                   | sequencer relay
             input: the genesis                          | witness
             input: a login                              | front-end
             input: a session's request                  | front-end
@@ -193,6 +195,7 @@ class KeyRightsTest {
         service("input: a marker for a snapshot", message(new SnapshotMarkerEncoder(), any -> {}));
         input("input: release history", (batch, id) -> batch.releaseHistoryBefore(1));
         service("input: a liquidation", message(new LiquidateEncoder(), any -> {}));
+        service("input: a report on a disk", message(new DiskReportEncoder(), any -> {}));
         service("input: the genesis", message(new GenesisEncoder(), any -> {}));
         input("input: a login", (batch, id) -> add(batch, RecordKind.LOGIN, 1, Burglary.loginAt(id, id, 0)));
         input("input: a session's request", (batch, id) -> add(batch, RecordKind.REQUEST, 1, note));

@@ -100,7 +100,7 @@ class StolenTicketTest extends Burglary {
     }
 
     @Test
-    void wildDeliveryReportsAndArchiveReadsEndNoReplica() {
+    void wildArchiveReadsEndNoReplica() {
         long[] wild = {Long.MIN_VALUE, -1, 0, 1, 1L << 42, Long.MAX_VALUE};
         int[] keys = {Integer.MIN_VALUE, -1, 0, 1, CLEARING, 999_999, Integer.MAX_VALUE};
         for (NodeConfig replica : venue.config.replicas()) {
@@ -109,14 +109,6 @@ class StolenTicketTest extends Burglary {
                     long id = 0;
                     for (int key : keys) {
                         for (long from : wild) {
-                            for (long through : wild) {
-                                UnsafeBuffer report = new UnsafeBuffer(new byte[24]);
-                                report.putInt(0, key);
-                                report.putLong(4, from);
-                                report.putLong(12, through);
-                                report.putInt(20, (int) through);
-                                send(thief, QUESTION, ++id, Question.DELIVERED, report);
-                            }
                             send(thief, QUESTION, ++id, Question.REPLAY, replay(key, from));
                         }
                     }

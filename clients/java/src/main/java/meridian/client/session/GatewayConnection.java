@@ -15,7 +15,6 @@ import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.MalformedPacketException;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.OrderEntry;
-import meridian.protocol.soup.Receipt;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 
@@ -128,10 +127,6 @@ final class GatewayConnection implements LinkHandler {
     void send(Request request, long nowNanos) {
         link.send(request.packet, 0, request.packetBytes);
         sentNanos = nowNanos;
-    }
-
-    void sendReceipt(long from, long through) {
-        send(Receipt.encode(from, through));
     }
 
     private void send(DirectBuffer packet) {

@@ -1,7 +1,6 @@
 package meridian.client.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
 import meridian.client.SessionConfig;
@@ -32,8 +31,6 @@ public final class Session implements Duty {
     /** What a stall of this thread counts for. If it were nothing, a thread that keeps stalling would never leave a dead gateway. */
     private static final long SILENCE_PER_STALL_NANOS = MILLISECONDS.toNanos(150);
 
-    private static final long RECEIPT_INTERVAL_NANOS = SECONDS.toNanos(10);
-
     private static final int REQUESTS_PER_FLUSH = 256;
 
     private final ClientNetwork network;
@@ -61,11 +58,7 @@ public final class Session implements Duty {
     private boolean inOwnEpoch;
 
     private long nextResponse;
-    /** 0 until a response has been handled. */
-    private long firstHandled;
 
-    private boolean owesReceipt;
-    private long receiptNanos;
     private long nextClientOrderId;
     private long epochToldNanos;
     private long connectNanos;
@@ -87,7 +80,7 @@ public final class Session implements Duty {
         rota = new ServerRota(config.gateways(), config.sessionId());
         standby = new Standby(rota, this::dial, config.sessionId());
         nextResponse = config.firstResponse();
-        connectNanos = cycleNanos = receiptNanos = clock.nanoTime();
+        connectNanos = cycleNanos = clock.nanoTime();
         window = new OrderWindow(cycleNanos);
     }
 
@@ -205,7 +198,6 @@ public final class Session implements Duty {
             if (!isOwedAnAnswer()) {
                 connection.reassure(nowNanos);
             }
-            sendReceipt(nowNanos);
             connection.keepAlive(nowNanos);
             reviewGateway(nowNanos);
         }
@@ -215,15 +207,6 @@ public final class Session implements Duty {
         }
         logIn(dial(rota.next()));
         return 1;
-    }
-
-    /** The venue keeps what no receipt covers for a day, in place of dropping it when its archive is full. */
-    private void sendReceipt(long nowNanos) {
-        if (ready && owesReceipt && nowNanos - receiptNanos >= RECEIPT_INTERVAL_NANOS) {
-            owesReceipt = false;
-            receiptNanos = nowNanos;
-            connection.sendReceipt(firstHandled, nextResponse - 1);
-        }
     }
 
     private boolean isOwedAnAnswer() {
@@ -328,8 +311,6 @@ public final class Session implements Duty {
 
     void onResponse(long number, DirectBuffer message, int offset, int length, long nowNanos) {
         nextResponse = number + 1;
-        firstHandled = firstHandled == 0 ? number : firstHandled;
-        owesReceipt = true;
         long stampNanos = Envelope.timeNanos(message, offset);
         venueTime.stampedBefore(stampNanos, nowNanos);
         long outcomeId = Envelope.outcomeId(message, offset);

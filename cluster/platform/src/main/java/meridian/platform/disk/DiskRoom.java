@@ -50,10 +50,15 @@ public final class DiskRoom {
 
     /**
      * Blocks while the disk is full. A node that would only stop again, each time that it is restarted, could never tell
-     * anybody why. One that last stopped for want of room waits for plenty, since it may have given back what it wrote.
+     * anybody why. One that last stopped for want of room waits for plenty, since it may have given back what it wrote,
+     * unless it has {@link Ballast} to delete.
      */
     public void await() {
-        long bytes = ranOut.exists() ? Math.min(PLENTY_BYTES, directory.getTotalSpace() / 4 - FULL_BELOW_BYTES) : 0;
+        File ballast = new File(directory, Ballast.FILE_NAME);
+        boolean hadBallast = ballast.exists() && (ranOut.exists() || isFull()) && ballast.delete();
+        long bytes = ranOut.exists() && !hadBallast
+                ? Math.min(PLENTY_BYTES, directory.getTotalSpace() / 4 - FULL_BELOW_BYTES)
+                : 0;
         wantedBytes = Math.max(0, bytes);
         waiting = !hasRoomFor(directory, wantedBytes);
         if (waiting) {

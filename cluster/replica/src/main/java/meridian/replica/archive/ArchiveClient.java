@@ -7,7 +7,6 @@ import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.replica.History;
@@ -29,8 +28,6 @@ public final class ArchiveClient implements AutoCloseable {
     /** Reads that need a snapshotter. Readers are called from {@link #poll} and the network, never from a read. */
     private final Queue<Read> waiting = new ArrayDeque<>();
 
-    private final DeliveryNotes notes = new DeliveryNotes();
-    private final RecentVisits visits;
     private final Clock clock;
 
     private int preferred;
@@ -38,7 +35,6 @@ public final class ArchiveClient implements AutoCloseable {
 
     public ArchiveClient(Node node, Network network) {
         clock = node.clock();
-        visits = new RecentVisits(TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.UNDELIVERED_KEEP_S)));
         snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .map(config -> new Snapshotter(node, network, config))
                 .toArray(Snapshotter[]::new);
@@ -67,32 +63,10 @@ public final class ArchiveClient implements AutoCloseable {
         waiting.add(new Read(channel, key, question, reader, oldestInMemory));
     }
 
-    /** As {@link History#onDelivered}. */
-    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
-        long stream = StreamId.of(channel, key);
-        if (channel == Channel.CLEARING) {
-            visits.add(stream, engine, from, through, clock.nanoTime());
-        }
-        notes.add(stream, engine, from, through);
-        if (notes.isFull()) {
-            sendNotes();
-        }
-    }
-
-    private void sendNotes() {
-        for (Snapshotter snapshotter : snapshotters) {
-            snapshotter.tell(notes);
-        }
-        notes.clear();
-    }
-
     /** Call it in every duty cycle. Returns the work done. */
     public int poll(long nowNanos) {
         for (int i = 0; i < snapshotters.length && !closed; i++) {
             snapshotters[i].upkeep(nowNanos);
-        }
-        if (!notes.isEmpty()) {
-            sendNotes();
         }
         int work = 0;
         for (int left = Math.min(waiting.size(), MAX_IN_FLIGHT); left > 0 && !closed && dispatch(nowNanos); left--) {
@@ -188,26 +162,6 @@ public final class ArchiveClient implements AutoCloseable {
             read.question.sendTo(link());
         }
 
-        void tell(DeliveryNotes delivered) {
-            if (answering) {
-                delivered.sendTo(link());
-            }
-        }
-
-        private void tellOfVisits(long nowNanos) {
-            DeliveryNotes missed = new DeliveryNotes();
-            visits.repeat(nowNanos, (stream, engine, from, through) -> {
-                missed.add(stream, engine, from, through);
-                if (missed.isFull()) {
-                    tell(missed);
-                    missed.clear();
-                }
-            });
-            if (!missed.isEmpty()) {
-                tell(missed);
-            }
-        }
-
         @Override
         protected void opened(long nowNanos) {}
 
@@ -219,7 +173,6 @@ public final class ArchiveClient implements AutoCloseable {
             }
             if (!answering) {
                 answering = true;
-                tellOfVisits(nowNanos);
             }
             byte kind = frame.getByte(offset);
             long number = frame.getLong(offset + ArchiveAnswer.NUMBER, ArchiveAnswer.ORDER);

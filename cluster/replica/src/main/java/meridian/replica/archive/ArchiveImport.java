@@ -3,9 +3,13 @@ package meridian.replica.archive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.replica.lineage.Stamp;
+import meridian.replica.peer.OutputKind;
 import org.agrona.DirectBuffer;
 
 /**
@@ -13,20 +17,25 @@ import org.agrona.DirectBuffer;
  * messages must come in order, and may skip numbers.
  */
 public final class ArchiveImport implements OutputHandler {
-    private final Path directory;
-    private final OutputBatch batch = new OutputBatch();
+    private final Path nodeDirectory;
+    private final long runningSeconds;
+    private final Map<OutputKind, OutputBatch> batches = new EnumMap<>(OutputKind.class);
     private final ChunkWriter files = new ChunkWriter();
     private final ChunkReader reader = new ChunkReader();
     private long afterSequence;
     private long messagesReadBack;
 
-    public ArchiveImport(Path nodeDirectory) throws IOException {
-        directory = Files.createDirectories(nodeDirectory.resolve("output"));
+    /** @param runningSeconds the retention period of all of it begins then */
+    public ArchiveImport(Path nodeDirectory, long runningSeconds) {
+        this.nodeDirectory = nodeDirectory;
+        this.runningSeconds = runningSeconds;
+        Stream.of(OutputKind.values()).forEach(kind -> batches.put(kind, new OutputBatch()));
     }
 
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        batch.add(StreamId.of(channel, key), number, message, offset, length);
+        long stream = StreamId.of(channel, key);
+        batches.get(StreamId.kindOf(stream)).add(stream, number, message, offset, length);
     }
 
     /**
@@ -35,10 +44,15 @@ public final class ArchiveImport implements OutputHandler {
      * @param digest for the last chunk, the one that the stream's first block follows
      */
     public void endChunk(long throughSequence, long timeNanos, long digest) throws IOException {
-        Path file = new Chunk(afterSequence, throughSequence, 0).path(directory);
-        files.write(file, new Stamp(throughSequence, digest, timeNanos, 0), batch);
+        Chunk chunk = new Chunk(afterSequence, throughSequence, runningSeconds, 0);
+        for (OutputKind kind : OutputKind.values()) {
+            Path directory = Files.createDirectories(ChunkStores.directoryOf(kind, nodeDirectory));
+            Path file = chunk.uncertifiedPath(directory);
+            long bytes = files.write(file, new Stamp(throughSequence, digest, timeNanos, 0), batches.get(kind));
+            messagesReadBack += reader.countMessages(file);
+            Files.move(file, chunk.withBytes(bytes).path(directory));
+        }
         afterSequence = throughSequence;
-        reader.copy(file, (stream, number) -> messagesReadBack++ < 0, files);
     }
 
     /** How many messages the files hold that pass their checksums. */

@@ -7,27 +7,16 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A client's frame that is answered. Answers come in the same order. Like the client's other frame, {@link DeliveryNotes}, it
- * starts with a checksum (8) and its kind (1).
+ * A client's frame, which starts with a checksum (8). Answers come in the same order.
  *
  * @param producedBy the first message wanted came from this record or an earlier one
  */
 record ArchiveQuestion(long stream, long fromNumber, int limit, long producedBy) {
-    static final int KIND = 8;
-    static final int BODY = 9;
-    static final int BYTES = BODY + 28;
-    static final byte QUESTION = 1;
+    private static final int BODY = Long.BYTES;
+    private static final int BYTES = BODY + 28;
 
-    /** Whether a client's frame of either kind is as it was sent. */
     static boolean isIntact(DirectBuffer frame, int offset, int length) {
-        return length >= BODY + Long.BYTES && frame.getLong(offset, ORDER) == checksum(frame, offset, length);
-    }
-
-    static void send(UnsafeBuffer frame, int length, byte kind, Link link) {
-        frame.putByte(KIND, kind);
-        frame.putLong(0, checksum(frame, 0, length), ORDER);
-        link.send(frame, 0, length);
-        link.flush();
+        return length == BYTES && frame.getLong(offset, ORDER) == checksum(frame, offset);
     }
 
     static ArchiveQuestion decode(DirectBuffer frame, int offset) {
@@ -45,10 +34,12 @@ record ArchiveQuestion(long stream, long fromNumber, int limit, long producedBy)
         frame.putLong(BODY + 8, fromNumber, ORDER);
         frame.putInt(BODY + 16, limit, ORDER);
         frame.putLong(BODY + 20, producedBy, ORDER);
-        send(frame, BYTES, QUESTION, link);
+        frame.putLong(0, checksum(frame, 0), ORDER);
+        link.send(frame, 0, BYTES);
+        link.flush();
     }
 
-    private static long checksum(DirectBuffer frame, int offset, int length) {
-        return MessageSum.of(0, 0, frame, offset + KIND, length - KIND);
+    private static long checksum(DirectBuffer frame, int offset) {
+        return MessageSum.of(0, 0, frame, offset + BODY, BYTES - BODY);
     }
 }

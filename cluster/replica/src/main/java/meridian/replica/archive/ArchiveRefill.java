@@ -17,7 +17,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.disk.SharedDisk;
 import meridian.replica.lineage.Stamp;
-import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.peer.OutputKind;
 import meridian.replica.peer.PeerClient;
 
 /**
@@ -30,91 +30,97 @@ public final class ArchiveRefill {
     private static final long PAUSE_AFTER_DAMAGE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final Node node;
-    private final ChunkStore store;
+    private final ChunkStores stores;
+    private final ArchiveRoom room;
     private final PeerClient peers;
     private final Executor replicaThread;
     private final Predicate<Stamp> isForeign;
     private final List<NodeConfig> others;
-    private final Path draft;
     /** The gaps that the last whole sweep of each peer set out to fill. */
-    private final Map<NodeConfig, List<Chunk>> sought = new HashMap<>();
+    private final Map<NodeConfig, List<Span>> sought = new HashMap<>();
 
-    private List<Chunk> seeking;
+    private List<Span> seeking;
     private Stamp draftStamp; // Null unless the draft is sound.
     private boolean busy;
-    private boolean learning;
     private boolean metDamage;
     private long sweeps;
     private long nextSweepNanos;
     private volatile long copied;
 
-    ArchiveRefill(Node node, ChunkStore store, PeerClient peers, Executor replicaThread, Predicate<Stamp> isForeign) {
+    ArchiveRefill(
+            Node node,
+            ChunkStores stores,
+            ArchiveRoom room,
+            PeerClient peers,
+            Executor replicaThread,
+            Predicate<Stamp> isForeign) {
         this.isForeign = isForeign;
         this.node = node;
-        this.store = store;
+        this.stores = stores;
+        this.room = room;
         this.peers = peers;
         this.replicaThread = replicaThread;
         others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(other -> other.id() != node.config().id())
                 .toList();
-        draft = store.directory().resolve("copy.draft");
         nextSweepNanos = node.clock().nanoTime();
         node.admin().counter("archive_chunks_copied", "Files of output copied from other snapshotters", () -> copied);
     }
 
     /** @param coreStart this node's own core makes all the output after this number */
     public void poll(long nowNanos, long coreStart) {
-        if (busy || others.isEmpty() || nowNanos - nextSweepNanos < 0) {
+        if (busy || others.isEmpty() || room.isLacking() || nowNanos - nextSweepNanos < 0) {
             return;
         }
         busy = true;
         metDamage = false;
         NodeConfig peer = others.get((int) (sweeps++ % others.size()));
-        long throughSequence = Math.max(coreStart, store.throughSequence());
-        seeking = store.holdings().gaps(0, throughSequence);
-        if (!learning) {
-            learnEngines(peer, 0);
-        }
-        sweep(peer, throughSequence);
+        // Market data first, so that an archive which shows no gap has that too.
+        sweep(peer, OutputKind.MARKET_DATA, endOf(OutputKind.MARKET_DATA, coreStart))
+                .exceptionally(failure -> null)
+                .thenCompose(swept -> {
+                    long through = endOf(OutputKind.PRIVATE, coreStart);
+                    seeking = stores.of(OutputKind.PRIVATE).holdings().gaps(0, through);
+                    return sweep(peer, OutputKind.PRIVATE, through);
+                })
+                .whenComplete((swept, failure) -> {
+                    sought.put(peer, failure == null ? seeking : List.of());
+                    rest();
+                });
     }
 
-    /** An engine that is away is named by no front end, so a new disk can hear of it only from a peer. The next sweep asks again. */
-    private void learnEngines(NodeConfig peer, long skipped) {
-        learning = true;
-        peers.knownEngines(peer, skipped).whenComplete((described, failure) -> {
-            learning = false;
-            if (failure == null && described.length > 0) {
-                store.engines().adopt(described);
-                learnEngines(peer, skipped + described.length / ArchivedFiles.NUMBERS_OF_AN_ENGINE);
-            }
-        });
+    private long endOf(OutputKind kind, long coreStart) {
+        return Math.max(coreStart, stores.of(kind).throughSequence());
     }
 
     /** Whether every other snapshotter has been asked for this gap, and had no sound copy. */
-    boolean cannotFill(Chunk gap) {
+    boolean cannotFill(Span gap) {
         return others.stream()
                 .allMatch(peer -> sought.getOrDefault(peer, List.of()).stream().anyMatch(each -> each.covers(gap)));
     }
 
-    /** A peer that is away, or that drops a file meanwhile, merely ends this sweep. */
-    private void sweep(NodeConfig peer, long throughSequence) {
-        Chunk gap = store.holdings().newestGap(throughSequence);
+    /** A peer that is away, or that drops a file meanwhile, merely fails this sweep. */
+    private CompletableFuture<Void> sweep(NodeConfig peer, OutputKind kind, long throughSequence) {
+        CompletableFuture<Void> swept = new CompletableFuture<>();
+        sweepOn(peer, kind, throughSequence, swept);
+        return swept;
+    }
+
+    private void sweepOn(NodeConfig peer, OutputKind kind, long throughSequence, CompletableFuture<Void> swept) {
+        Span gap = stores.of(kind).holdings().newestGap(throughSequence);
         if (gap == null) {
-            sought.put(peer, seeking);
-            rest();
+            swept.complete(null);
             return;
         }
-        peers.newestChunk(peer, gap.afterSequence(), gap.throughSequence())
-                .thenCompose(bounds -> bounds.length < 4
+        peers.newestChunk(peer, kind, gap.afterSequence(), gap.throughSequence())
+                .thenCompose(fields -> fields.length == 0
                         ? CompletableFuture.completedFuture(gap.afterSequence())
-                        : copy(peer, new Chunk(bounds[0], bounds[1], bounds[2], bounds[3]))
-                                .thenApply(done -> bounds[0]))
+                        : copy(peer, kind, Chunk.describedAs(fields)))
                 .whenComplete((reached, failure) -> {
                     if (failure == null && reached < throughSequence) {
-                        sweep(peer, reached);
+                        sweepOn(peer, kind, reached, swept);
                     } else {
-                        sought.remove(peer);
-                        rest();
+                        swept.cancel(false);
                     }
                 });
     }
@@ -124,34 +130,47 @@ public final class ArchiveRefill {
         nextSweepNanos = node.clock().nanoTime() + (metDamage ? PAUSE_AFTER_DAMAGE_NANOS : PAUSE_NANOS);
     }
 
-    private CompletableFuture<Void> copy(NodeConfig peer, Chunk chunk) {
+    /** Gives the record after which the chunk begins, whether or not the copy was of use. */
+    private CompletableFuture<Long> copy(NodeConfig peer, OutputKind kind, Chunk chunk) {
         sought.remove(peer);
-        return inBackground(() -> SharedDisk.delete(draft))
-                .thenCompose(cleared -> fetch(peer, chunk, 0))
-                .thenCompose(fetched -> inBackground(() -> examine(peer, chunk)))
+        return inBackground(() -> clearDraft(kind))
+                .thenCompose(cleared -> fetch(peer, kind, chunk, 0))
+                .thenCompose(fetched -> inBackground(() -> examine(peer, draftOf(kind), chunk)))
                 .thenCompose(examined -> draftStamp == null || isForeign.test(draftStamp)
                         ? CompletableFuture.completedFuture(null)
-                        : inBackground(() -> adopt(chunk)));
+                        : inBackground(() -> adopt(kind, chunk)))
+                .thenApply(done -> chunk.afterSequence());
     }
 
-    private CompletableFuture<Void> fetch(NodeConfig peer, Chunk chunk, long offset) {
-        return peers.chunkPart(peer, chunk.id(), offset)
+    private void clearDraft(OutputKind kind) throws IOException {
+        SharedDisk.delete(draftOf(kind));
+        if (!room.measure()) {
+            throw new IOException("there is no room for a copy");
+        }
+    }
+
+    private Path draftOf(OutputKind kind) {
+        return stores.of(kind).directory().resolve("copy.draft");
+    }
+
+    private CompletableFuture<Void> fetch(NodeConfig peer, OutputKind kind, Chunk chunk, long offset) {
+        return peers.chunkPart(peer, kind, chunk.throughSequence(), offset)
                 .thenCompose(part -> part.length == 0
                         ? CompletableFuture.completedFuture(null)
-                        : inBackground(() -> append(part))
-                                .thenCompose(written -> fetch(peer, chunk, offset + part.length)));
+                        : inBackground(() -> append(draftOf(kind), part))
+                                .thenCompose(written -> fetch(peer, kind, chunk, offset + part.length)));
     }
 
-    private void append(byte[] part) throws IOException {
+    private void append(Path draft, byte[] part) throws IOException {
         try (OutputStream out = SharedDisk.appendInBursts(draft)) {
             out.write(part);
         }
     }
 
-    private void examine(NodeConfig peer, Chunk chunk) throws IOException {
+    private void examine(NodeConfig peer, Path draft, Chunk chunk) throws IOException {
         draftStamp = null;
         if (Files.size(draft) != chunk.bytes()) {
-            return; // It was thinned again meanwhile.
+            return; // A copy that ends at the same record has taken its place, or it is cut short.
         }
         try {
             ChunkReader reader = new ChunkReader();
@@ -167,8 +186,8 @@ public final class ArchiveRefill {
         }
     }
 
-    private void adopt(Chunk chunk) throws IOException {
-        store.publish(draft, chunk);
+    private void adopt(OutputKind kind, Chunk chunk) throws IOException {
+        stores.of(kind).publish(draftOf(kind), chunk);
         copied++;
     }
 

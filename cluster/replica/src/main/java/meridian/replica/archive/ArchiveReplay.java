@@ -61,8 +61,7 @@ public final class ArchiveReplay {
                 .gauge(
                         "archive_replayable_gaps",
                         "Gaps in the archive that the stream can still fill, and is kept for",
-                        () -> store.replayableGaps(store.holdings(), store.throughSequence())
-                                .size());
+                        () -> store.replayableGaps(store.throughSequence()).size());
     }
 
     /**
@@ -76,7 +75,7 @@ public final class ArchiveReplay {
         nextRoundNanos = nowNanos + ROUND_NANOS;
         dueAfter = NOT_DUE;
         long through = Math.max(coreStart, store.throughSequence());
-        long inReachAfter = Math.max(oldestRecord - 1, store.unwantedThrough());
+        long inReachAfter = Math.max(oldestRecord - 1, store.holdings().expiredThrough());
         if (store.holdings().gaps(inReachAfter, through).isEmpty()) {
             store.replayableAfter(inReachAfter);
             roundsWaited = 0;
@@ -99,7 +98,7 @@ public final class ArchiveReplay {
 
     /** A snapshotter that is absent may have the output, or be making it. */
     private void decide(long through, boolean current, Availability others) {
-        List<Chunk> gaps = store.replayableGaps(store.holdings(), through);
+        List<Span> gaps = store.replayableGaps(through);
         if (others == Availability.ABSENT || gaps.isEmpty() || !refill.cannotFill(gaps.get(0))) {
             roundsWaited = 0;
         } else if (current

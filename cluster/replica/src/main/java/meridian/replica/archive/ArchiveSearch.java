@@ -2,7 +2,6 @@ package meridian.replica.archive;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -42,35 +41,31 @@ final class ArchiveSearch {
         this.messages = messages.restartFor(question);
     }
 
-    ArchiveAnswer answer() throws IOException {
-        search(holdings.whole);
-        search(holdings.thinned);
-        for (Chunk damaged : holdings.damaged) {
-            search(List.of(damaged));
+    /** @param replayIsDue whether a replay is yet to fill a gap. Nothing says which messages that had */
+    ArchiveAnswer answer(BooleanSupplier replayIsDue) throws IOException {
+        long rearrangements = holdings.rearrangements();
+        long through = holdings.throughSequence();
+        for (Chunk chunk = startingChunk(through);
+                chunk != null && !stopped && openedAfterAFind < MOST_OPENED_AFTER_A_FIND;
+                chunk = store.nextThatMayHold(question.stream(), chunk.throughSequence())) {
+            visit(chunk, question.fromNumber() + found, this::collect);
+        }
+        for (Chunk damaged : holdings.damaged()) {
+            if (found == 0) {
+                visit(damaged, question.fromNumber(), this::collect);
+            }
         }
         if (found > 0) {
             return messages;
         }
-        settled = nextHeld != NONE || holdings.throughSequence > 0 && holdings.throughSequence >= question.producedBy();
-        // Nothing says which messages a gap had.
-        inDoubt |= !store.replayableGaps(holdings, holdings.throughSequence).isEmpty();
+        settled = nextHeld != NONE || (through > 0 && through >= question.producedBy());
+        inDoubt |= replayIsDue.getAsBoolean() || holdings.rearrangements() != rearrangements;
         return new ArchiveAnswer(settled && !inDoubt ? ArchiveAnswer.GONE : ArchiveAnswer.LATER, nextHeld, question);
     }
 
     /** After the answer: whether what was asked for may be newer than every chunk. */
     boolean mayBeUnwritten() {
         return !settled;
-    }
-
-    private void search(List<Chunk> chunks) throws IOException {
-        if (found > 0) {
-            return;
-        }
-        int next = startingChunk(chunks);
-        stopped = false;
-        while (next < chunks.size() && !stopped && openedAfterAFind < MOST_OPENED_AFTER_A_FIND) {
-            visit(chunks.get(next++), question.fromNumber() + found, this::collect);
-        }
     }
 
     private boolean collect(long number, byte[] bytes, int offset, int length) {
@@ -84,27 +79,34 @@ final class ArchiveSearch {
         return !stopped;
     }
 
-    /** Bisects for the last chunk in which the stream starts by the number, stepping over those that lack it. */
-    private int startingChunk(List<Chunk> chunks) throws IOException {
-        int best = chunks.size();
-        int low = 0;
-        int high = chunks.size();
+    /**
+     * Bisects for the last chunk in which the stream starts by the number, or else the first that has it, stepping over those that
+     * lack it. It works back from the end in growing strides, so that finding recent output costs no more in a large archive.
+     */
+    private Chunk startingChunk(long through) throws IOException {
+        Chunk startsBy = null;
+        Chunk startsLater = null;
+        long low = 0;
+        long high = through;
         while (low < high) {
-            int middle = (low + high) >>> 1;
-            int probe = middle;
-            long first = firstNumberIn(chunks.get(probe));
-            while (first == NONE && probe + 1 < high) {
-                first = firstNumberIn(chunks.get(++probe));
+            long middle = Math.max((low + high) >>> 1, high - (through - high) - 1);
+            Chunk probe = null;
+            long first = NONE;
+            for (Chunk next = store.nextThatMayHold(question.stream(), middle);
+                    first == NONE && next != null && next.throughSequence() <= high;
+                    next = store.nextThatMayHold(question.stream(), next.throughSequence())) {
+                probe = next;
+                first = firstNumberIn(probe);
             }
-            if (first <= question.fromNumber()) {
-                best = probe;
-                low = probe + 1;
+            if (first != NONE && first <= question.fromNumber()) {
+                startsBy = probe;
+                low = probe.throughSequence();
             } else {
-                best = first == NONE ? best : Math.min(best, probe);
+                startsLater = first == NONE ? startsLater : probe;
                 high = middle;
             }
         }
-        return best;
+        return startsBy != null ? startsBy : startsLater;
     }
 
     private long firstNumberIn(Chunk chunk) throws IOException {
@@ -117,9 +119,6 @@ final class ArchiveSearch {
     }
 
     private void visit(Chunk chunk, long fromNumber, ChunkReader.Visitor visitor) throws IOException {
-        if (!store.index().mayHold(chunk, question.stream())) {
-            return;
-        }
         if (!goOn.getAsBoolean()) {
             inDoubt = true;
             return;
@@ -128,10 +127,8 @@ final class ArchiveSearch {
         try {
             reader.visit(chunk.path(store.directory()), question.stream(), fromNumber, visitor);
         } catch (NoSuchFileException | ChunkReader.DamagedException damage) {
-            // A chunk that has been thinned or mended meanwhile shrinks, or is written over. Its messages are in
-            // another.
+            // A chunk that has expired or been mended meanwhile shrinks, or is written over. That is no damage.
             store.markDamaged(chunk, damage.getMessage());
-            inDoubt |= store.holdings() != holdings;
         }
     }
 }

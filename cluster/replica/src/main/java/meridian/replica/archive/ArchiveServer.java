@@ -23,7 +23,7 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     private final Node node;
     private final Network network;
-    private final ChunkStore store;
+    private final ChunkStores stores;
     private final ArchiveUpkeep upkeep;
     private final BooleanSupplier mayServe;
     private final Runnable askForCut;
@@ -36,14 +36,14 @@ final class ArchiveServer implements Duty, LinkHandler {
     ArchiveServer(
             Node node,
             Network network,
-            ChunkStore store,
+            ChunkStores stores,
             ArchiveUpkeep upkeep,
             BooleanSupplier mayServe,
             Runnable askForCut) {
         this.mayServe = mayServe;
         this.node = node;
         this.network = network;
-        this.store = store;
+        this.stores = stores;
         this.upkeep = upkeep;
         this.askForCut = askForCut;
         this.heartbeatNanos = node.clock().nanoTime();
@@ -84,14 +84,15 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     private ArchiveAnswer search(Client client, ArchiveQuestion question) {
         try {
+            ChunkStore store = stores.of(StreamId.kindOf(question.stream()));
             var search = new ArchiveSearch(store, client.reader, question, client.messages, client::opensAChunk);
-            ArchiveAnswer answer = search.answer();
+            ArchiveAnswer answer = search.answer(stores::awaitsReplay);
             if (search.mayBeUnwritten()) {
                 askForCut.run();
             }
             return answer;
         } catch (IOException e) {
-            node.admin().event("archive_unreadable", store.throughSequence(), e.toString());
+            node.admin().event("archive_unreadable", 0, e.toString());
             return new ArchiveAnswer(ArchiveAnswer.LATER, 0, question);
         }
     }
@@ -106,11 +107,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Client client = (Client) link.attachment();
-        if (!ArchiveQuestion.isIntact(frame, offset, length)) {
-            link.close();
-        } else if (frame.getByte(offset + ArchiveQuestion.KIND) == DeliveryNotes.KIND) {
-            DeliveryNotes.decode(frame, offset, length, store.deliveries());
-        } else if (length < ArchiveQuestion.BYTES || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
+        if (!ArchiveQuestion.isIntact(frame, offset, length) || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
             link.close();
         } else {
             client.questions.add(ArchiveQuestion.decode(frame, offset));

@@ -3,6 +3,8 @@ package meridian.replica.archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -10,17 +12,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
 import meridian.core.DamagedStateException;
+import meridian.platform.disk.SharedDisk;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.replica.lineage.Stamp;
+import meridian.replica.peer.OutputKind;
 import org.agrona.DirectBuffer;
 
 /**
  * Takes one core's output as it is made, even during a replay that nobody has certified yet, and writes it out in the
  * background. A chunk is published only once the witnesses agree with this core through its end. The core's thread
- * only copies each message into a batch, and never waits here. Of what lies before the archive's end, it writes only the gaps.
+ * only copies each message into a batch, and never waits here.
  */
 public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     /** Every output message has its record's number first, after the SBE header. */
@@ -28,81 +31,66 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
 
     private static final int MOST_UNWRITTEN_BATCHES = 8;
 
-    private record Unwritten(Chunk chunk, Stamp stamp, OutputBatch batch) {}
+    /** What the core's thread can say of the record that it applied last, even while it applies the next. */
+    public interface LastRecord {
+        Stamp stampAt(long sequence);
 
-    private final ChunkStore store;
-    private final DiskRoom room;
-    private final LongFunction<Stamp> stamps;
+        /** It may be later than the record's, but never earlier. */
+        long runningSeconds();
+    }
+
+    private record Unwritten(ChunkStore store, Chunk chunk, Stamp stamp, OutputBatch batch) {}
+
+    private record Uncertified(ChunkStore store, Chunk chunk) {
+        Path file() {
+            return chunk.uncertifiedPath(store.directory());
+        }
+    }
+
+    private final ChunkStores stores;
+    private final ArchiveRoom room;
+    private final LastRecord lastRecord;
     private final Executor background;
     private final BooleanSupplier cutWanted;
     private final BooleanSupplier mayPublish;
-    private final int batchBytes;
+    private final ChunkCutter marketData;
+    private final ChunkCutter privateOutput;
     private final AtomicBoolean scheduled = new AtomicBoolean();
-    private final Queue<Chunk> uncertified = new ConcurrentLinkedQueue<>();
+    private final Queue<Uncertified> uncertified = new ConcurrentLinkedQueue<>();
     private final Queue<Unwritten> unwritten = new ConcurrentLinkedQueue<>();
     private final Queue<OutputBatch> spares = new ConcurrentLinkedQueue<>();
-    private OutputBatch filling = new OutputBatch();
-    /** The runs of records whose output is to be written. The last has no end. */
-    private final Queue<Chunk> wanted = new ArrayDeque<>();
-
-    private long wantedThrough;
-    private long cutSequence;
-    private long outputSequence;
     private volatile long certified;
     private volatile RuntimeException damage;
 
     // Guarded by this.
     private final ChunkWriter files = new ChunkWriter();
+    private final Queue<Uncertified> uncertifiedMarketData = new ArrayDeque<>();
     private volatile boolean closed;
 
     ArchiveWriter(
-            ChunkStore store,
-            DiskRoom room,
+            ChunkStores stores,
+            ArchiveRoom room,
             long afterSequence,
-            LongFunction<Stamp> stamps,
+            LastRecord lastRecord,
             int batchBytes,
             Executor background,
             BooleanSupplier cutWanted,
             BooleanSupplier mayPublish) {
         this.mayPublish = mayPublish;
-        this.stamps = stamps;
-        this.store = store;
+        this.lastRecord = lastRecord;
+        this.stores = stores;
         this.room = room;
         this.background = background;
         this.cutWanted = cutWanted;
-        this.batchBytes = batchBytes;
-        Holdings held = store.holdings();
-        wanted.addAll(held.gaps(Math.max(afterSequence, store.unwantedThrough()), held.throughSequence));
-        wanted.add(new Chunk(Math.max(afterSequence, held.throughSequence), Long.MAX_VALUE, 0));
-        beginNextRun();
-    }
-
-    private void beginNextRun() {
-        Chunk run = wanted.remove();
-        cutSequence = Math.max(cutSequence, run.afterSequence());
-        wantedThrough = run.throughSequence();
-    }
-
-    /** The chunk may end later than its gap, since any output in between would have ended it sooner. */
-    private void endGapsThrough(long sequence) {
-        while (wantedThrough <= sequence) {
-            endChunk(sequence);
-            beginNextRun();
-        }
+        marketData = new ChunkCutter(stores.of(OutputKind.MARKET_DATA), afterSequence, batchBytes, this::onCut);
+        privateOutput = new ChunkCutter(stores.of(OutputKind.PRIVATE), afterSequence, batchBytes, this::onCut);
     }
 
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         long sequence = message.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
-        endGapsThrough(sequence - 1);
-        if (sequence <= cutSequence) {
-            return; // A replay of what is archived already.
-        }
-        if (sequence != outputSequence && filling.bytes() >= batchBytes) {
-            cut(sequence - 1);
-        }
-        outputSequence = sequence;
-        filling.add(StreamId.of(channel, key), number, message, offset, length);
+        ChunkCutter cutter = channel == Channel.FEED ? marketData : privateOutput;
+        cutter.add(sequence, StreamId.of(channel, key), number, message, offset, length);
     }
 
     /**
@@ -114,41 +102,40 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         if (damage != null) {
             throw new DamagedStateException("output changed in memory on its way to the archive: " + damage);
         }
-        // Not among unjudged files: a chunk of this history would vouch for them at the next start, or thin them
-        // meanwhile.
+        // Not among unjudged files: a chunk of this history would vouch for them at the next start.
         if (certifiedSequence != certified && mayPublish.getAsBoolean()) {
             certified = certifiedSequence;
         }
-        endGapsThrough(appliedSequence);
+        marketData.endGapsThrough(appliedSequence);
+        privateOutput.endGapsThrough(appliedSequence);
         if (unwritten.isEmpty() && cutWanted.getAsBoolean()) {
             cut(appliedSequence);
         }
-        Chunk oldest = uncertified.peek();
-        if (mayWrite() || oldest != null && oldest.throughSequence() <= certified) {
+        if (mayWrite() || mayPublishOldest()) {
             schedule();
         }
     }
 
     /** False while the disk is several batches behind, or has no room. The archive may have no gap, so the core must then pause. */
     public boolean hasRoom() {
-        return unwritten.size() < MOST_UNWRITTEN_BATCHES && !store.awaitsRoom();
+        return unwritten.size() < MOST_UNWRITTEN_BATCHES && !room.isLacking();
     }
 
-    /** Ends the chunk after this record. Done at each snapshot, it lets a restart resume from that snapshot. */
+    /**
+     * Ends the chunks after this record. Done at each snapshot, it lets a restart resume from that snapshot. Market data is published
+     * first, since a restart goes by the responses.
+     */
     public void cut(long throughSequence) {
-        endGapsThrough(throughSequence);
-        endChunk(throughSequence);
+        marketData.cut(throughSequence);
+        privateOutput.cut(throughSequence);
     }
 
-    private void endChunk(long throughSequence) {
-        if (throughSequence <= cutSequence) {
-            return;
-        }
-        unwritten.add(
-                new Unwritten(new Chunk(cutSequence, throughSequence, 0), stamps.apply(throughSequence), filling));
-        filling = Objects.requireNonNullElseGet(spares.poll(), OutputBatch::new);
-        cutSequence = throughSequence;
+    private OutputBatch onCut(ChunkStore store, Span records, OutputBatch batch) {
+        Stamp stamp = lastRecord.stampAt(records.throughSequence());
+        Chunk chunk = new Chunk(records.afterSequence(), records.throughSequence(), lastRecord.runningSeconds(), 0);
+        unwritten.add(new Unwritten(store, chunk, stamp, batch));
         schedule();
+        return Objects.requireNonNullElseGet(spares.poll(), OutputBatch::new);
     }
 
     private void schedule() {
@@ -162,9 +149,13 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         }
     }
 
-    /** Batches wait in memory while the core waits for room, unless the disk has none that is still to be certified. */
     private boolean mayWrite() {
-        return !unwritten.isEmpty() && (uncertified.isEmpty() || !store.awaitsRoom());
+        return !unwritten.isEmpty() && !room.isLacking();
+    }
+
+    private boolean mayPublishOldest() {
+        Uncertified oldest = uncertified.peek();
+        return oldest != null && oldest.chunk.throughSequence() <= certified;
     }
 
     private synchronized void writeOut() {
@@ -172,50 +163,60 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             return;
         }
         try {
-            if (mayWrite()) {
-                Unwritten next = unwritten.element();
-                Chunk chunk = next.chunk();
-                long bytes = files.write(store.placeFor(chunk), next.stamp(), next.batch());
-                uncertified.add(new Chunk(chunk.afterSequence(), chunk.throughSequence(), bytes));
-                spares.add(unwritten.remove().batch());
+            if (mayWrite() && room.measure()) {
+                writeOldest();
             }
-            while (!uncertified.isEmpty() && uncertified.peek().throughSequence() <= certified) {
-                store.publishThinnedThrough(certified);
-                Chunk chunk = uncertified.remove();
-                store.publish(chunk.uncertifiedPath(store.directory()), chunk);
+            while (mayPublishOldest()) {
+                Uncertified next = uncertified.remove();
+                uncertifiedMarketData.remove(next);
+                next.store.publish(next.file(), next.chunk);
             }
-            noteOldestUncertified();
-            // A long replay may outgrow the archive before any of it is certified.
-            while (uncertified.size() > 1
-                    && uncertified.stream().mapToLong(Chunk::bytes).sum() > store.roomForUncertified()) {
-                store.thinUncertified(uncertified.remove());
-                noteOldestUncertified();
-            }
-        } catch (ChunkReader.DamagedException e) {
-            damage = new DamagedStateException(e.getMessage());
+            dropExcessMarketData();
         } catch (IOException e) {
             closed = true;
-            throw new UncheckedIOException("cannot write the output archive in " + store.directory(), e);
+            throw new UncheckedIOException("cannot write the output archive", e);
         } catch (DamagedStateException | IndexOutOfBoundsException | IllegalArgumentException e) {
             damage = e; // A damaged length or offset shows as one of the last two.
         }
     }
 
-    private void noteOldestUncertified() {
-        store.wholeUncertifiedAfter(
-                uncertified.isEmpty() ? Long.MAX_VALUE : uncertified.peek().afterSequence());
-        room.measure();
+    private void writeOldest() throws IOException {
+        Unwritten next = unwritten.element();
+        long bytes = files.write(next.store.placeFor(next.chunk), next.stamp, next.batch);
+        Uncertified written = new Uncertified(next.store, next.chunk.withBytes(bytes));
+        uncertified.add(written);
+        if (next.store == stores.of(OutputKind.MARKET_DATA)) {
+            uncertifiedMarketData.add(written);
+        }
+        spares.add(unwritten.remove().batch);
+    }
+
+    /** A long replay may make far more than is kept before any of it is certified. */
+    private void dropExcessMarketData() throws IOException {
+        while (uncertifiedMarketData.size() > 1
+                && uncertifiedMarketData.stream()
+                                .mapToLong(each -> each.chunk.bytes())
+                                .sum()
+                        > stores.marketDataBytes(room.isLow())) {
+            Uncertified oldest = uncertifiedMarketData.remove();
+            uncertified.remove(oldest);
+            SharedDisk.delete(oldest.file());
+            oldest.store.expireThrough(oldest.chunk.throughSequence());
+        }
     }
 
     /** Discards whatever is not published. A core that was fenced may have got it wrong, and replay makes it again. */
     @Override
     public synchronized void close() {
-        if (closed) {
-            return;
-        }
         closed = true;
         try {
-            store.deleteUncertified();
+            while (!uncertified.isEmpty()) {
+                Files.deleteIfExists(uncertified.remove().file());
+            }
+            for (Unwritten perhapsBegun : unwritten) {
+                Files.deleteIfExists(perhapsBegun.chunk.uncertifiedPath(perhapsBegun.store.directory()));
+            }
+            unwritten.clear();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

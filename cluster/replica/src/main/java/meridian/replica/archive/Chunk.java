@@ -12,14 +12,11 @@ import net.jpountz.lz4.LZ4Factory;
 /**
  * A file with the output of the records after one number and through another, sorted by stream and number. It has
  * compressed pages, then an index with each page's first message, then a footer; {@code docs/stream.md} has the layout.
+ * Its name has all of these fields, so that a start opens no file however many there are.
  *
- * @param thinnedAtSecond the venue time at which all but the undelivered messages were taken out, or {@link #WHOLE} or {@link #UNDATED}
+ * @param second when its last record was made, in the venue's running time
  */
-record Chunk(long afterSequence, long throughSequence, long bytes, long thinnedAtSecond) {
-    static final long WHOLE = -1;
-    /** For a chunk that was thinned while the core was behind. It is far in the future, so nothing ages from it. */
-    static final long UNDATED = 999_999_999_999L;
-
+record Chunk(long afterSequence, long throughSequence, long second, long bytes) {
     static final int FORMAT = 0x4D52_4133;
     static final String FORMAT_NAME = "MRA3";
     static final int FOOTER_BYTES = 12;
@@ -31,11 +28,7 @@ record Chunk(long afterSequence, long throughSequence, long bytes, long thinnedA
     static final String UNCERTIFIED_SUFFIX = ".uncertified";
     static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-    private static final Pattern NAME = Pattern.compile("(\\d{19})-(\\d{19})(?:\\.output|-(\\d{1,18})\\.undelivered)");
-
-    Chunk(long afterSequence, long throughSequence, long bytes) {
-        this(afterSequence, throughSequence, bytes, WHOLE);
-    }
+    private static final Pattern NAME = Pattern.compile("(0\\d{18})-(0\\d{18})-(\\d{1,18})-(\\d{1,18})\\.output");
 
     static Optional<Chunk> named(Path file) {
         Matcher name = NAME.matcher(file.getFileName().toString());
@@ -43,40 +36,35 @@ record Chunk(long afterSequence, long throughSequence, long bytes, long thinnedA
                 ? Optional.of(new Chunk(
                         Long.parseLong(name.group(1)),
                         Long.parseLong(name.group(2)),
-                        file.toFile().length(),
-                        name.group(3) == null ? WHOLE : Long.parseLong(name.group(3))))
+                        Long.parseLong(name.group(3)),
+                        Long.parseLong(name.group(4))))
                 : Optional.empty();
     }
 
-    boolean isWhole() {
-        return thinnedAtSecond == WHOLE;
+    static Chunk describedAs(long[] fields) {
+        return new Chunk(fields[0], fields[1], fields[2], fields[3]);
     }
 
-    /** An empty chunk lists no page but {@link #STREAM_LIST}. It still shows that its records need not be fetched again. */
-    boolean isEmpty() {
-        return bytes < 2 * INDEX_ENTRY_BYTES + FOOTER_BYTES + RUN_HEADER_BYTES;
+    long[] describe() {
+        return new long[] {afterSequence, throughSequence, second, bytes};
     }
 
-    /** What other snapshotters ask for it by. A whole chunk and a thinned one may end at the same record. */
-    long id() {
-        return isWhole() ? throughSequence : -throughSequence;
-    }
-
-    boolean covers(Chunk other) {
-        return afterSequence <= other.afterSequence && throughSequence >= other.throughSequence;
+    Span span() {
+        return new Span(afterSequence, throughSequence);
     }
 
     Chunk withBytes(long newBytes) {
-        return new Chunk(afterSequence, throughSequence, newBytes, thinnedAtSecond);
+        return new Chunk(afterSequence, throughSequence, second, newBytes);
     }
 
     Path path(Path directory) {
-        String ending = isWhole() ? ".output" : "-" + thinnedAtSecond + ".undelivered";
-        return directory.resolve(String.format(Locale.ROOT, "%019d-%019d%s", afterSequence, throughSequence, ending));
+        return directory.resolve(
+                String.format(Locale.ROOT, "%019d-%019d-%d-%d.output", afterSequence, throughSequence, second, bytes));
     }
 
     Path uncertifiedPath(Path directory) {
-        return directory.resolve(path(directory).getFileName() + UNCERTIFIED_SUFFIX);
+        return directory.resolve(
+                String.format(Locale.ROOT, "%019d-%019d.output", afterSequence, throughSequence) + UNCERTIFIED_SUFFIX);
     }
 
     static int checksum(ByteBuffer bytes, int length) {

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import meridian.replica.lineage.Stamp;
 import net.jpountz.lz4.LZ4Exception;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Finds one stream's messages in a {@link Chunk}, verifying all that it reads. Blocks on the disk. It keeps its buffers,
@@ -38,10 +37,6 @@ final class ChunkReader {
     interface Visitor {
         /** Returns whether to go on. */
         boolean onMessage(long number, byte[] bytes, int offset, int length);
-    }
-
-    interface Sieve {
-        boolean keeps(long stream, long number);
     }
 
     private ByteBuffer index = ByteBuffer.allocate(0);
@@ -101,29 +96,21 @@ final class ChunkReader {
         }
     }
 
-    /** Adds the messages that the sieve keeps to another chunk, and returns the total of their {@link MessageSum}s. */
-    long copy(Path chunk, Sieve sieve, ChunkWriter to) throws IOException {
-        long total = 0;
+    long countMessages(Path chunk) throws IOException {
+        long count = 0;
         try (FileChannel file = FileChannel.open(chunk)) {
             readIndex(file);
             for (int entry = 0; entry < streamListEntry(); entry += Chunk.INDEX_ENTRY_BYTES) {
                 readPage(file, entry);
-                UnsafeBuffer bytes = new UnsafeBuffer(page.array());
                 while (page.hasRemaining()) {
-                    long stream = page.getLong();
-                    long number = page.getLong();
-                    for (int runEnd = page.getInt() + page.position(); page.position() < runEnd; number++) {
-                        int length = page.getChar();
-                        if (sieve.keeps(stream, number)) {
-                            total += MessageSum.of(stream, number, bytes, page.position(), length);
-                            to.add(stream, number, bytes, page.position(), length);
-                        }
-                        page.position(page.position() + length);
+                    page.position(page.position() + 2 * Long.BYTES);
+                    for (int runEnd = page.getInt() + page.position(); page.position() < runEnd; count++) {
+                        page.position(page.getChar() + page.position());
                     }
                 }
             }
         }
-        return total;
+        return count;
     }
 
     private int streamListEntry() {

@@ -13,17 +13,17 @@ import java.util.Locale;
  * that for a gap, and replay it. Losing the name costs only such a replay, so it is not forced to the disk.
  */
 final class GivenUp {
+    static final String SUFFIX = ".given-up";
+
     private final Path directory;
-    private final String suffix;
     private volatile long through;
 
-    GivenUp(Path directory, String suffix, List<Path> files) {
-        this.suffix = suffix;
+    GivenUp(Path directory, List<Path> files) {
         this.directory = directory;
         through = files.stream()
                 .map(file -> file.getFileName().toString())
-                .filter(name -> name.matches("0\\d{18}\\" + suffix))
-                .mapToLong(name -> Long.parseLong(name.replace(suffix, "")))
+                .filter(name -> name.matches("0\\d{18}\\" + SUFFIX))
+                .mapToLong(name -> Long.parseLong(name.replace(SUFFIX, "")))
                 .max()
                 .orElse(0);
     }
@@ -52,6 +52,6 @@ final class GivenUp {
     }
 
     private Path file(long sequence) {
-        return directory.resolve(String.format(Locale.ROOT, "%019d%s", sequence, suffix));
+        return directory.resolve(String.format(Locale.ROOT, "%019d%s", sequence, SUFFIX));
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ import meridian.platform.net.Network;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.lineage.StampedFile;
 import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.peer.OutputKind;
 import meridian.replica.peer.PeerClient;
 
 /**
@@ -27,14 +29,15 @@ import meridian.replica.peer.PeerClient;
 public final class OutputArchive {
     private static final long MAX_BATCH_BYTES = 32 << 20;
     private static final int LEAST_CHUNKS = 16;
-    /** A replay waits for the room of two chunks, and upkeep makes room at once only up to half the reserve. */
-    private static final int LEAST_CHUNKS_IN_RESERVE = 4;
-
     private static final long EARLY_CUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Node node;
+    private final ChunkStores stores;
+
+    /** That of responses and reports, by which a core resumes and gaps are replayed. */
     private final ChunkStore store;
-    private final DiskRoom room;
+
+    private final ArchiveRoom room;
     private final int batchBytes;
     private final BooleanSupplier mayServe;
     private volatile long coreStart;
@@ -44,19 +47,21 @@ public final class OutputArchive {
     private OutputArchive(Node node, BooleanSupplier mayServe, LongSupplier freeBytes) throws IOException {
         this.node = node;
         this.mayServe = mayServe;
-        this.store = new ChunkStore(
-                node.config().directory().resolve("output"), node.cluster().bytes(Setting.OUTPUT_ARCHIVE_MB));
-        long reserveBytes = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
-        batchBytes = (int) Math.min(
-                MAX_BATCH_BYTES, Math.min(store.maxBytes() / LEAST_CHUNKS, reserveBytes / LEAST_CHUNKS_IN_RESERVE));
-        room = new DiskRoom(node, store, freeBytes, batchBytes);
+        long keptBytes = node.cluster().bytes(Setting.OUTPUT_ARCHIVE_MB);
+        stores = new ChunkStores(
+                node.config().directory(),
+                keptBytes,
+                (chunk, damage) -> node.admin().event("archive_damaged", chunk.throughSequence(), damage));
+        store = stores.of(OutputKind.PRIVATE);
+        batchBytes = (int) Math.min(MAX_BATCH_BYTES, keptBytes / LEAST_CHUNKS);
+        room = new ArchiveRoom(node, freeBytes, batchBytes);
         requireOwnFormat();
         this.earlyCutNanos = node.clock().nanoTime() - EARLY_CUT_NANOS;
     }
 
     /** Files of another format would otherwise be taken for damaged, and replaced. */
     private void requireOwnFormat() throws IOException {
-        Chunk oldest = store.holdings().sound().findFirst().orElse(null);
+        Chunk oldest = store.holdings().after(0);
         try {
             if (oldest != null) {
                 new ChunkReader().streamsIn(oldest.path(store.directory()));
@@ -82,46 +87,59 @@ public final class OutputArchive {
         }
         ChunkStore store = archive.store;
         Admin admin = node.admin();
-        store.onDamage((chunk, damage) ->
-                admin.event("archive_damaged", chunk.throughSequence(), chunk.path(store.directory()) + ": " + damage));
         admin.gauge("archived", "The last record whose output is archived", store::throughSequence);
         admin.gauge(
                 "archived_after",
                 "The archive has no gap after this record",
                 () -> store.holdings().gaplessAfter(archive.coreStart));
-        admin.gauge("archive_bytes", "The size of the output archive", () -> store.holdings().wholeBytes);
+        admin.gauge("archive_bytes", "The size of the archived responses and reports", store.holdings()::bytes);
+        admin.gauge(
+                "market_data_bytes",
+                "The size of the archived market data",
+                archive.stores.of(OutputKind.MARKET_DATA).holdings()::bytes);
         admin.gauge(
                 "archive_unmended",
                 "Damaged files of output that await a sound copy",
-                () -> store.holdings().damaged.size());
-        ArchiveUpkeep upkeep = new ArchiveUpkeep(node, store, archive.room);
+                () -> archive.stores.all().stream()
+                        .mapToLong(each -> each.holdings().damaged().size())
+                        .sum());
+        admin.gauge(
+                "archive_awaits_room",
+                "1 while the core waits for room on the disk",
+                () -> archive.awaitsRoom() ? 1 : 0);
+        admin.readiness(
+                "archive",
+                () -> archive.awaitsRoom()
+                        ? Optional.of("waiting for room in " + store.directory())
+                        : Optional.empty());
+        ArchiveUpkeep upkeep = new ArchiveUpkeep(node, archive.stores, archive.room);
         Network network = node.newNetwork();
         node.run(
                 "archive",
                 network,
-                new ArchiveServer(node, network, store, upkeep, mayServe, () -> archive.cutWanted = true));
+                new ArchiveServer(node, network, archive.stores, upkeep, mayServe, () -> archive.cutWanted = true));
         return archive;
     }
 
-    /**
-     * Undelivered output ages by it. For any thread.
-     *
-     * @param current false if the core is behind, as in a replay, so that its time may be long past
-     */
-    public void onVenueTime(long venueNanos, boolean current) {
-        store.venueSecond(TimeUnit.NANOSECONDS.toSeconds(venueNanos), current);
+    /** Responses, reports and records from before this second of running time may go. For any thread. */
+    public void keepFrom(long second) {
+        stores.keepFrom(second);
+    }
+
+    public boolean awaitsRoom() {
+        return room.isLacking();
     }
 
     public ArchivedFiles files() {
-        return store;
+        return stores;
     }
 
     /** They share a reader, and so are for one thread at a time. */
     public List<StampedFile> stampedFiles() {
         ChunkReader reader = new ChunkReader();
-        return store.holdings()
-                .sound()
-                .<StampedFile>map(chunk -> new ChunkFile(store, reader, chunk))
+        return stores.all().stream()
+                .<StampedFile>flatMap(
+                        each -> each.holdings().all().stream().map(chunk -> new ChunkFile(each, reader, chunk)))
                 .toList();
     }
 
@@ -138,13 +156,13 @@ public final class OutputArchive {
 
         @Override
         public void moveInto(Path directory) throws IOException {
-            store.moveOut(chunk, directory);
+            store.moveOut(List.of(chunk), directory);
         }
     }
 
     /** @param isForeign whether a stamp is known to be of another history. It is asked on the replica's thread */
     public ArchiveRefill newRefill(PeerClient peers, Executor replicaThread, Predicate<Stamp> isForeign) {
-        return new ArchiveRefill(node, store, peers, replicaThread, isForeign);
+        return new ArchiveRefill(node, stores, room, peers, replicaThread, isForeign);
     }
 
     /** @param earliestStart gives the earliest number from which a core can replay, if the stream starts at a given one */
@@ -159,7 +177,7 @@ public final class OutputArchive {
     }
 
     /** For the output of a core that has applied this much. The writer before it must have been closed. */
-    public ArchiveWriter writerAfter(long sequence, LongFunction<Stamp> stamps) {
+    public ArchiveWriter writerAfter(long sequence, ArchiveWriter.LastRecord lastRecord) {
         coreStart = sequence;
         if (sequence > resumeAfter()) {
             node.admin()
@@ -169,7 +187,7 @@ public final class OutputArchive {
                             "the output since " + resumeAfter() + " must be copied from another snapshotter");
         }
         return new ArchiveWriter(
-                store, room, sequence, stamps, batchBytes, node.background(), this::takeCutWanted, mayServe);
+                stores, room, sequence, lastRecord, batchBytes, node.background(), this::takeCutWanted, mayServe);
     }
 
     /** Whether somebody has asked for output that may still be in memory. */

@@ -1,6 +1,7 @@
 package meridian.replica.archive;
 
 import meridian.protocol.Channel;
+import meridian.replica.peer.OutputKind;
 
 /** A channel and a key as one sortable number. */
 final class StreamId {
@@ -15,13 +16,8 @@ final class StreamId {
         return (long) channel.ordinal() << Integer.SIZE | Integer.toUnsignedLong(key);
     }
 
-    /** Responses and reports are for one session. A subscriber who has missed market data can start from a snapshot. */
-    static boolean hasAnOwner(long stream) {
-        return stream >>> Integer.SIZE != Channel.FEED.ordinal();
-    }
-
-    static boolean isOfClearingFirm(long stream) {
-        return stream >>> Integer.SIZE == Channel.CLEARING.ordinal();
+    static OutputKind kindOf(long stream) {
+        return stream >>> Integer.SIZE == Channel.FEED.ordinal() ? OutputKind.MARKET_DATA : OutputKind.PRIVATE;
     }
 
     /** Its place in a set of streams. Very high keys share places with low ones, so that a set stays small. */

@@ -157,11 +157,6 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
-    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
-        archive.onDelivered(channel, key, engine, from, through);
-    }
-
-    @Override
     public Node node() {
         return host.node();
     }
@@ -209,6 +204,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     @Override
     public boolean riskIsBehind() {
         return standing.riskIsBehind();
+    }
+
+    @Override
+    public boolean disksAreFull() {
+        return standing.disksAreFull();
     }
 
     @Override

@@ -14,6 +14,7 @@ public final class Standing {
     private volatile boolean seesLate;
     private volatile Bearing bearing = Bearing.NONE;
     private volatile boolean riskBehind;
+    private volatile boolean disksFull;
     private volatile RuntimeException failure;
 
     public Standing(long sequence, long timeNanos) {
@@ -85,6 +86,14 @@ public final class Standing {
 
     Bearing bearing() {
         return bearing;
+    }
+
+    public void setDisksFull(boolean full) {
+        disksFull = full;
+    }
+
+    boolean disksAreFull() {
+        return disksFull;
     }
 
     boolean riskIsBehind() {

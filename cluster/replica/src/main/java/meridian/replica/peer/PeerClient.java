@@ -3,6 +3,7 @@ package meridian.replica.peer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -78,17 +79,21 @@ public final class PeerClient implements LinkHandler {
         return ask(peer, PeerQuestion.CHAINS, first, last, BULK_TIMEOUT_NANOS).thenApply(PeerQuestion::unpack);
     }
 
-    public CompletableFuture<long[]> newestChunk(NodeConfig peer, long afterSequence, long throughSequence) {
-        return ask(peer, PeerQuestion.NEWEST_CHUNK, afterSequence, throughSequence, LIST_TIMEOUT_NANOS)
+    public CompletableFuture<long[]> newestChunk(
+            NodeConfig peer, OutputKind output, long afterSequence, long throughSequence) {
+        return ask(peer, PeerQuestion.NEWEST_CHUNK, output, afterSequence, throughSequence, LIST_TIMEOUT_NANOS)
                 .thenApply(PeerQuestion::unpack);
     }
 
-    public CompletableFuture<byte[]> chunkPart(NodeConfig peer, long id, long offset) {
-        return ask(peer, PeerQuestion.CHUNK_PART, id, offset, BULK_TIMEOUT_NANOS);
+    public CompletableFuture<byte[]> chunkPart(NodeConfig peer, OutputKind output, long throughSequence, long offset) {
+        return ask(peer, PeerQuestion.CHUNK_PART, output, throughSequence, offset, BULK_TIMEOUT_NANOS);
     }
 
-    public CompletableFuture<long[]> knownEngines(NodeConfig peer, long skipped) {
-        return ask(peer, PeerQuestion.ENGINES, skipped, 0, BULK_TIMEOUT_NANOS).thenApply(PeerQuestion::unpack);
+    /** Empty if the peer is not current, or cannot be asked. */
+    public CompletableFuture<Optional<Long>> keepFromSecond(NodeConfig peer) {
+        return ask(peer, PeerQuestion.KEEP_FROM, 0, 0, LIST_TIMEOUT_NANOS)
+                .thenApply(answer -> Optional.of(PeerQuestion.unpack(answer)[0]))
+                .exceptionally(failure -> Optional.empty());
     }
 
     public void expire(long nowNanos) {
@@ -101,13 +106,19 @@ public final class PeerClient implements LinkHandler {
         }
     }
 
-    // These calls are rare, and a link for each saves matching answers to questions.
     private CompletableFuture<byte[]> ask(
             NodeConfig peer, PeerQuestion kind, long first, long second, long timeoutNanos) {
+        return ask(peer, kind, OutputKind.PRIVATE, first, second, timeoutNanos);
+    }
+
+    // These calls are rare, and a link for each saves matching answers to questions.
+    private CompletableFuture<byte[]> ask(
+            NodeConfig peer, PeerQuestion kind, OutputKind output, long first, long second, long timeoutNanos) {
         UnsafeBuffer question = new UnsafeBuffer(new byte[PeerQuestion.LENGTH]);
         question.putByte(0, (byte) kind.ordinal());
         question.putLong(1, first);
         question.putLong(1 + Long.BYTES, second);
+        question.putByte(PeerQuestion.OUTPUT_KIND, (byte) output.ordinal());
         Link link = network.connect(peer.peerAddress(), Wire.PEER, this);
         Call call =
                 new Call(link, question, new MutableLong(clock.nanoTime()), timeoutNanos, new CompletableFuture<>());

@@ -2,7 +2,7 @@ package meridian.replica.peer;
 
 import java.nio.ByteBuffer;
 
-/** What replicas ask of each other. A question is its kind and two numbers; an answer is a status byte and a body. */
+/** What replicas ask of each other. A question is its kind, two numbers and an {@link OutputKind}; an answer is a status byte and a body. */
 enum PeerQuestion {
     /** No arguments. The numbers of the certified snapshots held. */
     SNAPSHOTS,
@@ -12,7 +12,7 @@ enum PeerQuestion {
     CHAINS,
     /** See {@link ArchivedFiles#newestChunk}. */
     NEWEST_CHUNK,
-    /** The ID of a chunk, and an offset. Some bytes from there, and none at its end. */
+    /** The last record of a chunk, and an offset. Some bytes from there, and none at its end. */
     CHUNK_PART,
     /** No arguments. The number of a snapshot taken for the asker, once it is certified; 0 if none is worth the wait. */
     FRESH_SNAPSHOT,
@@ -22,10 +22,11 @@ enum PeerQuestion {
     NEEDS_HISTORY_AFTER,
     /** No arguments. See {@link ArchivedFiles#givenUpThrough}. */
     GIVEN_UP_THROUGH,
-    /** How many to skip. See {@link ArchivedFiles#knownEngines}. */
-    ENGINES;
+    /** No arguments. The second of running time from which all must be kept. Only a replica that is current says. */
+    KEEP_FROM;
 
-    static final int LENGTH = 1 + 2 * Long.BYTES;
+    static final int OUTPUT_KIND = 1 + 2 * Long.BYTES;
+    static final int LENGTH = OUTPUT_KIND + 1;
     static final byte ANSWERED = 0;
     static final byte REFUSED = 1;
 

@@ -26,7 +26,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class PeerServer implements LinkHandler {
     private static final int PART_BYTES = Miniature.size(2 << 20, 1 << 10);
     private static final int MAX_CHAINS = PART_BYTES / Long.BYTES;
-    private static final int MAX_ENGINES = PART_BYTES / Long.BYTES / ArchivedFiles.NUMBERS_OF_AN_ENGINE;
     private static final int MAX_SPARE_REPLIES = 8;
 
     /** What only the replica's thread knows. */
@@ -37,6 +36,9 @@ public final class PeerServer implements LinkHandler {
         CompletableFuture<Long> freshSnapshot();
 
         Availability availability(long lastMarker);
+
+        /** Empty unless this replica is current. */
+        Optional<Long> keepFromSecond();
     }
 
     private final SnapshotStore snapshots;
@@ -72,6 +74,9 @@ public final class PeerServer implements LinkHandler {
         }
         long first = frame.getLong(offset + 1);
         long second = frame.getLong(offset + 1 + Long.BYTES);
+        OutputKind kind = frame.getByte(offset + PeerQuestion.OUTPUT_KIND) == OutputKind.MARKET_DATA.ordinal()
+                ? OutputKind.MARKET_DATA
+                : OutputKind.PRIVATE;
         ByteBuffer reply = spareReplies.isEmpty() ? ByteBuffer.allocate(1 + PART_BYTES) : spareReplies.pop();
         reply.clear().put(PeerQuestion.ANSWERED);
         CompletableFuture<?> answer = switch (PeerQuestion.values()[frame.getByte(offset)]) {
@@ -81,16 +86,16 @@ public final class PeerServer implements LinkHandler {
                 CompletableFuture.runAsync(() -> reply.put(PeerQuestion.pack(chains(first, second))), replicaThread);
             case NEWEST_CHUNK ->
                 inBackground(() ->
-                        reply.put(PeerQuestion.pack(archive.get().orElseThrow().newestChunk(first, second))));
+                        reply.put(PeerQuestion.pack(archive.get().orElseThrow().newestChunk(kind, first, second))));
             case CHUNK_PART ->
-                inBackground(() -> readPart(archive.get().orElseThrow().chunkFile(first), second, reply));
+                inBackground(() -> readPart(archive.get().orElseThrow().chunkFile(kind, first), second, reply));
             case NEEDS_HISTORY_AFTER ->
                 inBackground(() -> reply.putLong(archive.get().orElseThrow().needsHistoryAfter()));
             case GIVEN_UP_THROUGH ->
                 inBackground(() -> reply.putLong(archive.get().orElseThrow().givenUpThrough()));
-            case ENGINES ->
-                inBackground(() ->
-                        reply.put(PeerQuestion.pack(archive.get().orElseThrow().knownEngines(first, MAX_ENGINES))));
+            case KEEP_FROM ->
+                CompletableFuture.runAsync(
+                        () -> reply.putLong(replica.keepFromSecond().orElseThrow()), replicaThread);
             case FRESH_SNAPSHOT -> replica.freshSnapshot().thenAccept(reply::putLong);
             case AVAILABILITY ->
                 CompletableFuture.completedFuture(

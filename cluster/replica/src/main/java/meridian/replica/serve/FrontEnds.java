@@ -1,13 +1,9 @@
 package meridian.replica.serve;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import meridian.core.Core;
 import meridian.core.view.SessionView;
-import meridian.delivery.DeliveryReport;
 import meridian.delivery.Lag;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
@@ -33,8 +29,6 @@ public final class FrontEnds {
 
     /** A desk refuses a login for good this long after it came, and the state must be no older than the login. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    private record Run(int key, int engine, long from, long through) {}
 
     private record Found(SessionView session, long lastResponse) {}
 
@@ -150,7 +144,6 @@ public final class FrontEnds {
         switch (question.topic()) {
             case Question.REPLAY -> replay(question);
             case Question.LAG -> new Lag(replica.current(), replica.lagNanos()).answer(question);
-            case Question.DELIVERED -> noteDelivered(question);
             case Question.LOGIN ->
                 check(question, LoginClaim.decode(question.body()), verdict -> {
                     verdict.encode(verdictBytes, 0);
@@ -158,29 +151,6 @@ public final class FrontEnds {
                 });
             default -> ownTopics.accept(question);
         }
-    }
-
-    /** A front end that has been taken over is believed only about its own clients, and only while they are there. */
-    private void noteDelivered(Question question) {
-        List<Run> claimed = new ArrayList<>();
-        DeliveryReport.decode(question.body(), (key, engine, from, through) -> {
-            if (channel != null && key >= 0 && key <= HIGHEST_KEY && mayRead.test(question, key)) {
-                claimed.add(new Run(key, engine, from, through));
-            }
-        });
-        replica.ask(
-                core -> claimed.stream().filter(run -> isPossible(run, core)).toList(), runs -> {
-                    runs.forEach(run ->
-                            replica.history().onDelivered(channel, run.key(), run.engine(), run.from(), run.through()));
-                    question.answer(question.body(), 0, 0);
-                });
-    }
-
-    private boolean isPossible(Run run, Core core) {
-        SessionView session = core.session(run.key());
-        return session != null
-                && (channel == Channel.CLEARING || (channel == Channel.RESPONSE && session.loggedIn()))
-                && run.through() <= core.lastNumber(channel, run.key());
     }
 
     private void replay(Question question) {

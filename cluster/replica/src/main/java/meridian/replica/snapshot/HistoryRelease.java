@@ -1,8 +1,10 @@
 package meridian.replica.snapshot;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.stream.ingress.Ingress;
 
 /**
@@ -25,8 +27,12 @@ final class HistoryRelease {
         this.ingress = ingress;
     }
 
-    /** For a snapshotter, once in each round. */
-    CompletableFuture<Void> sparingReserves(long base, long oldestRecord) {
+    /**
+     * For a snapshotter, once in each round.
+     *
+     * @param startIsMirrored whether the stream is to start only at a snapshot that a stand-in holds too
+     */
+    CompletableFuture<Void> sparingReserves(long base, long oldestRecord, boolean startIsMirrored) {
         if (base <= released) {
             return CompletableFuture.completedFuture(null);
         }
@@ -37,20 +43,23 @@ final class HistoryRelease {
                     .filter(reserve -> reserve + 1 >= oldestRecord)
                     .min()
                     .orElse(base);
-            long through = roundsHeldBack < PATIENCE_ROUNDS ? Math.min(base, oldestReserve) : base;
+            long spared = Math.min(base, oldestReserve);
+            long through =
+                    roundsHeldBack >= PATIENCE_ROUNDS ? base : startIsMirrored ? mirroredBy(spared, survey) : spared;
             roundsHeldBack = release(through) ? 0 : roundsHeldBack + 1;
         });
     }
 
-    /** For a replica that acts for the snapshotters. A disk is about to fill, so it waits for nobody. */
-    void unarchived(long base) {
-        if (release(base)) {
-            node.admin()
-                    .event(
-                            "unarchived_history_dropped",
-                            base,
-                            "no snapshotter runs, and the disk has less room than output_reserve_mb");
-        }
+    /** The newest snapshot up to this one that a stand-in holds. Nobody waits for stand-ins that are all silent. */
+    private long mirroredBy(long latest, Survey survey) {
+        List<NodeConfig> standIns = SnapshotSources.standIns(node.cluster());
+        return survey.silent().containsAll(standIns)
+                ? latest
+                : survey.copies().stream()
+                        .filter(copy -> standIns.contains(copy.holder()) && copy.sequence() <= latest)
+                        .mapToLong(SnapshotSources.Copy::sequence)
+                        .max()
+                        .orElse(0);
     }
 
     private boolean release(long through) {

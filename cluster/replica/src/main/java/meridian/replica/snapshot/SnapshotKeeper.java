@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import meridian.core.view.StorageView;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -26,10 +28,11 @@ import meridian.stream.log.StreamSize;
  * A replica's housekeeping, in rounds: checks some of its files, and copies from a peer what it should hold.
  *
  * <ul>
- *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that snapshots and two archives safely replace.
- *   <li>A stand-in holds those that too few snapshotters hold, so that each is on two disks while one is away.
+ *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that is past the retention period, once snapshots
+ *       and two archives safely replace it.
+ *   <li>A stand-in holds those that too few snapshotters hold, so that each is on two disks while one is away, and the oldest.
  *   <li>Every replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
- *       their part, but drop no history unless the cluster file prefers that to a full disk.
+ *       their part, but drop no history.
  * </ul>
  */
 public final class SnapshotKeeper {
@@ -49,6 +52,12 @@ public final class SnapshotKeeper {
     /** The stream is dropped only up to the snapshot before last, so several must fit within its size. */
     private static final int SNAPSHOTS_PER_SIZE_LIMIT = 4;
 
+    /** The first snapshot in the stream's files, the one through which history has been released, and the next. */
+    private static final int STARTS_MIRRORED = 3;
+
+    /** On average. Days of heavy trading make a hundred times as many, and every replica measures them. */
+    private static final int SEGMENTS_MEASURED_PER_ROUND = 1_024;
+
     private final Node node;
     private final SnapshotStore store;
     private final SnapshotSources sources;
@@ -63,8 +72,8 @@ public final class SnapshotKeeper {
     private long rounds;
     private long scarceRounds;
     private long roundsWithoutSnapshotters;
+    private boolean startIsMirrored;
     private volatile long newestHeld;
-    private volatile long streamRoomBytes = Long.MAX_VALUE;
     private volatile boolean hasRoom;
     private volatile boolean hasAnyRoom;
     private volatile StreamSize streamSize = StreamSize.UNKNOWN;
@@ -98,26 +107,29 @@ public final class SnapshotKeeper {
      * @param ownThrough snapshots up to here are no longer expected from this node's own core
      * @param archived a snapshotter needs the history after this, until the output that it has made of it is certified and on its disk
      */
-    public void poll(long nowNanos, long head, long oldestRecord, long ownThrough, LongSupplier archived) {
+    public void poll(
+            long nowNanos, long head, StorageView storage, long oldestRecord, long ownThrough, LongSupplier archived) {
         // With no snapshotter in the cluster, all history stays.
         if (busy || nowNanos - nextRoundNanos < 0 || snapshotters.isEmpty()) {
             return;
         }
         busy = true;
         long round = rounds++;
+        // With a period of a few snapshots, as in a benchmark, the start would have to be copied all the time.
+        startIsMirrored = storage.retentionSeconds() > node.cluster().get(Setting.SNAPSHOT_EVERY_S);
         sources.runInBackground(() -> {
                     if (round % ROUNDS_PER_CHECK == 0) {
                         check.checkSome(oldestRecord);
                         lastState.check();
                     }
-                    streamRoomBytes =
-                            has(NodeRole.MATCHING) || has(NodeRole.SNAPSHOTTER) ? measureStreamRoom() : Long.MAX_VALUE;
                     hasAnyRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
                     hasRoom = DiskRoom.hasRoomFor(node.config().directory(), stateBytes.getAsLong());
-                    streamSize = measureStream();
+                    if (round % (1 + streamSize.segments() / SEGMENTS_MEASURED_PER_ROUND) == 0) {
+                        streamSize = measureStream();
+                    }
                 })
                 .thenCompose(checked -> survey(oldestRecord))
-                .thenCompose(survey -> latestBase(archived)
+                .thenCompose(survey -> latestBase(head, archived)
                         .thenCompose(latestBase -> tidy(survey, head, oldestRecord, ownThrough, latestBase))
                         .thenCombine(reviewLastState(survey, oldestRecord), (tidied, reviewed) -> null))
                 .whenComplete((done, failure) -> {
@@ -143,42 +155,28 @@ public final class SnapshotKeeper {
                 .orElse(StreamSize.UNKNOWN);
     }
 
-    /** Undelivered output can be made only from the stream, so history stays until that is on two disks, as snapshots are. */
-    private CompletableFuture<Long> latestBase(LongSupplier archived) {
-        return has(NodeRole.SNAPSHOTTER) && !prefersRoomToOutput()
-                ? sources.inASecondArchive().thenApply(second -> Math.min(second, archived.getAsLong()))
-                : CompletableFuture.completedFuture(archived.getAsLong());
-    }
-
-    private boolean prefersRoomToOutput() {
-        return node.cluster().get(Setting.DROP_UNARCHIVED_HISTORY) != 0
-                && streamRoomBytes < node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
-    }
-
-    /** The least room that a node of this machine has for its stream. */
-    private long measureStreamRoom() {
-        return node.cluster().nodes().stream()
-                .filter(each -> each.has(NodeRole.RELAY) || each.has(NodeRole.SEQUENCER))
-                .filter(each -> each.host().equals(node.config().host()))
-                .mapToLong(each -> node.freeBytes(each.directory()))
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
     /**
-     * History that no snapshotter has replayed is the only source of output that clients may never have had. So a replica that
-     * acts for them gives up none, or if it is told to, only as much as restores twice the reserve.
+     * Output can be made only from the stream, so history stays until two archives say that it may go. Other replicas need that number
+     * only so as not to renew their reserves for a size limit that the retention period overrides.
      */
-    private long unaffordableThrough() {
-        if (!prefersRoomToOutput()) {
-            return 0;
+    private CompletableFuture<Long> latestBase(long head, LongSupplier archived) {
+        if (has(NodeRole.SNAPSHOTTER)) {
+            return sources.inASecondArchive().thenApply(second -> Math.min(second, archived.getAsLong()));
         }
-        long reserve = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
-        long affordable = streamSize.bytesAfter(0) + streamRoomBytes - 2 * reserve;
-        return streamSize.excessThrough(Math.max(affordable, node.cluster().bytes(Setting.RETAIN_MB)));
+        return excessThrough() > 0
+                ? sources.inASecondArchive().thenApply(released -> Math.max(released, windowStart(head)))
+                : CompletableFuture.completedFuture(Long.MAX_VALUE);
     }
 
-    /** They save and copy from half the stream's size on, so that history can be dropped at once if a disk runs short. */
+    private long windowStart(long head) {
+        return Math.max(0, head - node.cluster().get(Setting.RETAIN_MESSAGES));
+    }
+
+    private long excessThrough() {
+        return streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB));
+    }
+
+    /** They save and copy from half the stream's size on, so that no restart has to replay all of it. */
     private boolean actsForSnapshotters() {
         return has(NodeRole.MATCHING)
                 && roundsWithoutSnapshotters >= ROUNDS_BEFORE_A_WITNESS_STANDS_IN
@@ -206,10 +204,8 @@ public final class SnapshotKeeper {
         Retention retention = Retention.of(
                 Retention.independentCopies(copies, snapshotters),
                 wantedCopies,
-                acting ? 0 : head - node.cluster().get(Setting.RETAIN_MESSAGES),
-                acting
-                        ? unaffordableThrough()
-                        : streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
+                acting ? 0 : windowStart(head),
+                acting ? 0 : excessThrough(),
                 latestBase,
                 MAX_SNAPSHOTS);
         if (has(NodeRole.SNAPSHOTTER)) {
@@ -220,11 +216,10 @@ public final class SnapshotKeeper {
             }
             // History may stay long after it could go, and until it has gone it can still fill a gap.
             ownEarliestStart(copies, oldestRecord).ifPresent(kept::add);
-            return release.sparingReserves(retention.base(), oldestRecord)
+            return release.sparingReserves(retention.base(), oldestRecord, startIsMirrored)
                     .thenCombine(holdOnly(kept, copies, sequence -> sequence <= ownThrough), (released, held) -> null);
         }
         if (acting) {
-            release.unarchived(retention.base());
             return holdOnly(retention.kept(), copies, sequence -> true);
         }
 
@@ -244,8 +239,24 @@ public final class SnapshotKeeper {
         if (renews) {
             wanted.add(survey.newest());
         }
-        return holdOnly(
-                wanted, copies, sequence -> scarceRounds >= patience || (renews && sequence == survey.newest()));
+        Set<Long> starts = startIsMirrored && sources.isStandIn() ? startsToMirror(copies, oldestRecord) : Set.of();
+        wanted.addAll(starts);
+        LongPredicate due = sequence -> scarceRounds >= patience || (renews && sequence == survey.newest());
+        // One of each in a round, or frequent renewals would leave no turn for the oldest.
+        return holdOnly(wanted, copies, due.and(sequence -> !starts.contains(sequence)))
+                .thenCompose(held -> copyOne(copies, starts::contains));
+    }
+
+    /** From these a replay can make all of the period's output again, should both archives be lost. */
+    private Set<Long> startsToMirror(List<Copy> copies, long oldestRecord) {
+        Stream<Long> oldest = copies.stream()
+                .filter(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() + 1 >= oldestRecord)
+                .map(Copy::sequence)
+                .distinct()
+                .sorted()
+                .limit(STARTS_MIRRORED);
+        return Stream.concat(oldest, ownEarliestStart(copies, oldestRecord).stream())
+                .collect(Collectors.toSet());
     }
 
     private CompletableFuture<Void> reviewLastState(Survey survey, long oldestRecord) {
@@ -263,18 +274,24 @@ public final class SnapshotKeeper {
                 .collect(Collectors.toSet());
     }
 
-    /** Retires the others, and copies the newest of these that is missing here and due. */
+    /** Retires the others, and copies one of these that is due. */
     private CompletableFuture<Void> holdOnly(Set<Long> wanted, List<Copy> copies, LongPredicate due) {
         List<Long> own = own(copies);
-        CompletableFuture<Void> pruned = sources.runInBackground(() ->
-                own.stream().filter(sequence -> !wanted.contains(sequence)).forEach(store::retire));
+        return sources.runInBackground(() -> own.stream()
+                        .filter(sequence -> !wanted.contains(sequence))
+                        .forEach(store::retire))
+                .thenCompose(pruned -> copyOne(copies, due.and(wanted::contains)));
+    }
+
+    /** The newest that is wanted and missing here, if there is one. */
+    private CompletableFuture<Void> copyOne(List<Copy> copies, LongPredicate wanted) {
+        List<Long> own = own(copies);
         return copies.stream()
-                .filter(copy -> due.test(copy.sequence()) && wanted.contains(copy.sequence()))
-                .filter(copy -> !own.contains(copy.sequence()))
+                .filter(copy -> wanted.test(copy.sequence()) && !own.contains(copy.sequence()))
                 .findFirst()
                 .filter(missing -> has(NodeRole.SNAPSHOTTER) || hasRoom)
-                .map(missing -> pruned.thenCompose(done -> copy(missing)))
-                .orElse(pruned);
+                .map(this::copy)
+                .orElse(CompletableFuture.completedFuture(null));
     }
 
     private Optional<Long> ownEarliestStart(List<Copy> copies, long oldestRecord) {

@@ -15,6 +15,7 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.replica.lineage.Stamp;
+import meridian.replica.peer.OutputKind;
 import meridian.replica.peer.PeerClient;
 
 /** Finds out which nodes hold which snapshots, and fetches them. Futures complete on the replica's thread. */
@@ -123,7 +124,7 @@ public final class SnapshotSources {
     CompletableFuture<Long> archivedByOthers() {
         return node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(peer -> peer.id() != node.config().id())
-                .map(peer -> peers.newestChunk(peer, 0, Long.MAX_VALUE)
+                .map(peer -> peers.newestChunk(peer, OutputKind.PRIVATE, 0, Long.MAX_VALUE)
                         .thenApply(bounds -> bounds.length < 2 ? 0 : bounds[1])
                         .exceptionally(silent -> 0L))
                 .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.config.ClusterLayout;
 import meridian.replica.archive.SimulatedArchives.Reading;
+import meridian.replica.peer.OutputKind;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,8 +34,8 @@ class ArchiveFaultTest {
     @Test
     void aMessageDamagedInMemoryIsNeverArchivedAndFencesItsReplica() throws Exception {
         venue.produce(RESPONSE, TRADER, 100);
-        ExpandableArrayBuffer batch =
-                (ExpandableArrayBuffer) field(field(venue.snapshotters[0].writer, "filling"), "messages");
+        ExpandableArrayBuffer batch = (ExpandableArrayBuffer) field(
+                field(field(venue.snapshotters[0].writer, "privateOutput"), "filling"), "messages");
         batch.putByte(50, (byte) (batch.getByte(50) ^ 0x10));
         venue.cut();
         venue.kill(1);
@@ -105,9 +106,11 @@ class ArchiveFaultTest {
 
         venue.read(RESPONSE, TRADER, 150, 1); // This one finds that the files are missing.
         assertThat(venue.read(RESPONSE, TRADER, 150, 1).oldestRetained).isZero();
+        venue.runningSeconds = venue.retentionSeconds + 1;
+        venue.runMillis(500);
         for (var snapshotter : venue.snapshotters) {
             assertThat(snapshotter.archive.files().needsHistoryAfter()).isEqualTo(100);
-            ((ChunkStore) snapshotter.archive.files()).replayableAfter(200);
+            ((ChunkStores) snapshotter.archive.files()).of(OutputKind.PRIVATE).replayableAfter(200);
         }
         assertThat(venue.read(RESPONSE, TRADER, 150, 1).oldestRetained).isEqualTo(201);
     }

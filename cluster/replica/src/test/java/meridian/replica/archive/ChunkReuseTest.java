@@ -34,7 +34,7 @@ class ChunkReuseTest {
 
     @BeforeEach
     void open() throws IOException {
-        store = new ChunkStore(home.resolve("output"), 1);
+        store = new ChunkStore(home.resolve("output"), (chunk, damage) -> {});
     }
 
     @Test
@@ -78,7 +78,7 @@ class ChunkReuseTest {
         assertThatThrownBy(() -> reader.visit(first, STREAM, 0, (number, bytes, offset, length) -> {
                     assertThat(number).isLessThanOrEqualTo(5_000);
                     try {
-                        while (store.chunks().get(0).afterSequence() < 10_000) {
+                        while (store.holdings().after(0).afterSequence() < 10_000) {
                             publish(5_000);
                         }
                     } catch (IOException e) {
@@ -98,12 +98,13 @@ class ChunkReuseTest {
 
         open();
 
-        assertThat(store.chunks()).containsExactly(published);
+        assertThat(store.holdings().all()).containsExactly(published);
     }
 
     private Chunk publish(int messages) throws IOException {
         Chunk chunk = write(messages);
         store.publish(chunk.uncertifiedPath(store.directory()), chunk);
+        store.expireOldest(Long.MAX_VALUE, 0);
         return chunk;
     }
 
@@ -118,8 +119,8 @@ class ChunkReuseTest {
             batch.add(STREAM, number, message, 0, message.capacity());
         }
         long through = after + Math.max(1, messages);
-        return new Chunk(
-                after, through, writer.write(store.placeFor(new Chunk(after, through, 0)), Stamp.EMPTY, batch));
+        Chunk chunk = new Chunk(after, through, 0, 0);
+        return chunk.withBytes(writer.write(store.placeFor(chunk), Stamp.EMPTY, batch));
     }
 
     private List<Long> numbersIn(Chunk chunk) throws IOException {

@@ -218,20 +218,15 @@ class OutputArchiveTest {
     }
 
     @Test
-    void theOldestDeliveredOutputIsDroppedAndThenClearlyGone() throws IOException {
-        for (Snapshotter snapshotter : snapshotters.values()) {
-            for (int key : KEYS) {
-                ((ChunkStore) snapshotter.archive.files())
-                        .deliveries()
-                        .note(StreamId.of(Channel.RESPONSE, key), 0, 1, 400_000 / key);
-            }
-        }
+    void outputThatIsPastItsPeriodIsDroppedAndThenClearlyGone() throws IOException {
+        snapshotters.values().forEach(snapshotter -> snapshotter.archive.keepFrom(1));
         produce(400_000);
         expectMessages(1, head, head);
         snapshotters.values().forEach(snapshotter -> snapshotter.writer.cut(head));
         awaitArchived(1, head);
         awaitArchived(2, head);
 
+        await(() -> snapshotters.values().stream().allMatch(each -> each.gauge("archive_bytes") <= MAX_MB << 20));
         long oldest = awaitGone(1, 1);
 
         assertThat(oldest).isGreaterThan(1);
@@ -367,7 +362,7 @@ class OutputArchiveTest {
 
         void loadCore(long sequence) {
             applied = sequence;
-            writer = archive.writerAfter(sequence, SimulatedArchives::stampAt);
+            writer = archive.writerAfter(sequence, SimulatedArchives.lastRecordAt(() -> 0));
         }
 
         void apply(long throughSequence, long error) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import meridian.core.DamagedStateException;
@@ -19,6 +21,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
@@ -53,14 +56,11 @@ final class SimulatedArchives {
     ArchiveClient client;
     long head;
     long certifiedAtMost = Long.MAX_VALUE;
-    long venueAheadNanos;
-    long coreBehindNanos;
+    long runningSeconds;
+    long retentionSeconds = Setting.INITIAL_RETENTION_S.defaultValue();
     boolean mayServe = true;
     /** Of a disk that holds nothing else. */
     long diskBytes = Long.MAX_VALUE;
-
-    /** By snapshotter: what somebody else has put there. */
-    final long[] junkBytes = new long[2];
 
     private final Fabric fabric;
     private final long[][] lastNumbers = new long[Channel.values().length][16];
@@ -123,13 +123,23 @@ final class SimulatedArchives {
         }
     }
 
-    /** Ends the chunk, and lets it be written. */
-    /** As hard to compress as a real one. */
-    static Stamp stampAt(long sequence) {
-        Random bits = new Random(sequence);
-        return new Stamp(sequence, bits.nextLong(), bits.nextLong(), bits.nextLong());
+    /** Its stamps are as hard to compress as real ones. */
+    static ArchiveWriter.LastRecord lastRecordAt(LongSupplier runningSeconds) {
+        return new ArchiveWriter.LastRecord() {
+            @Override
+            public Stamp stampAt(long sequence) {
+                Random bits = new Random(sequence);
+                return new Stamp(sequence, bits.nextLong(), bits.nextLong(), bits.nextLong());
+            }
+
+            @Override
+            public long runningSeconds() {
+                return runningSeconds.getAsLong();
+            }
+        };
     }
 
+    /** Ends the chunk, and lets it be written. */
     void cut() {
         for (Snapshotter snapshotter : snapshotters) {
             snapshotter.writer.cut(head);
@@ -198,10 +208,10 @@ final class SimulatedArchives {
 
         Snapshotter(SimulatedNode node) {
             this.node = node;
-            int index = cluster.nodes(NodeRole.SNAPSHOTTER).indexOf(node.config());
-            archive = OutputArchive.start(node, () -> mayServe, () -> diskBytes - usedBytes() - junkBytes[index]);
+            archive = OutputArchive.start(
+                    node, () -> mayServe, () -> diskBytes == Long.MAX_VALUE ? diskBytes : diskBytes - usedBytes());
             long coreStart = head;
-            writer = archive.writerAfter(coreStart, SimulatedArchives::stampAt);
+            writer = archive.writerAfter(coreStart, lastRecordAt(() -> runningSeconds));
             Network network = node.newNetwork();
             Queue<Runnable> tasks = new ArrayDeque<>();
             network.listen(
@@ -211,7 +221,7 @@ final class SimulatedArchives {
             PeerClient peers = new PeerClient(network, node.clock());
             ArchiveRefill refill = archive.newRefill(peers, tasks::add, stamp -> false);
             node.run("replica", network, slowly(nowNanos -> {
-                archive.onVenueTime(scheduler.epochNanos() + venueAheadNanos - coreBehindNanos, coreBehindNanos == 0);
+                archive.keepFrom(runningSeconds - retentionSeconds);
                 try {
                     writer.advance(head, Math.min(head, certifiedAtMost));
                 } catch (DamagedStateException e) {
@@ -231,7 +241,13 @@ final class SimulatedArchives {
         }
 
         long usedBytes() {
-            return gauge("archive_bytes") + gauge("undelivered_bytes");
+            try (Stream<Path> files = Files.walk(node.config().directory())) {
+                return files.filter(Files::isRegularFile)
+                        .mapToLong(file -> file.toFile().length())
+                        .sum();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         List<Path> files() throws IOException {

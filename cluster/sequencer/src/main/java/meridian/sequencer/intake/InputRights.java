@@ -11,6 +11,8 @@ import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
+import meridian.protocol.sbe.DiskReportDecoder;
+import meridian.protocol.sbe.DiskReportEncoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -19,6 +21,7 @@ import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.stream.ingress.Batch;
+import meridian.stream.ingress.DiskReporter;
 import meridian.stream.ingress.IngressFrames;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -139,10 +142,22 @@ public final class InputRights implements LinkHandler {
                     ClearingLogonDecoder.TEMPLATE_ID,
                     ClearingResumeDecoder.TEMPLATE_ID ->
                 writer.has(NodeRole.CLEARING) && checkReservation(writer, input);
+            case DiskReportDecoder.TEMPLATE_ID ->
+                (writer.has(NodeRole.SEQUENCER) || writer.has(NodeRole.RELAY)) && checkDiskReport(writer, input);
             case LiquidateDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
             case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);
             default -> writer.isReplica();
         };
+    }
+
+    /** Returns false if it is too short. A node that could name its own quorum could halt the venue by itself. */
+    private boolean checkDiskReport(NodeConfig writer, int input) {
+        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + DiskReportDecoder.BLOCK_LENGTH) {
+            return false;
+        }
+        int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
+        DiskReporter.describe(writer, node.cluster(), new DiskReportEncoder().wrap(copy, block));
+        return true;
     }
 
     /** A front end has no core, so it must hold up neither a switch of rules nor the venue's growth. */

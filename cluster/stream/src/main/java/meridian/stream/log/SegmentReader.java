@@ -95,6 +95,10 @@ public final class SegmentReader implements AutoCloseable {
         Result result;
         try {
             result = file != null && sequence == nextSequence ? find(sequence, into) : Result.ABSENT;
+            if (result != Result.FOUND && Files.exists(Segment.path(directory, sequence))) {
+                openSegment(sequence); // Reading on into the next file need not list days of them.
+                result = find(sequence, into);
+            }
             if (result != Result.FOUND) {
                 result = open(sequence) ? find(sequence, into) : Result.ABSENT;
             }
@@ -122,13 +126,18 @@ public final class SegmentReader implements AutoCloseable {
         if (first == null) {
             return false;
         }
+        openSegment(first);
+        inNewestSegment = first.equals(firsts.last());
+        return true;
+    }
+
+    private void openSegment(long first) throws IOException {
+        close();
         path = Segment.path(directory, first);
         file = FileChannel.open(path);
-        inNewestSegment = first.equals(firsts.last());
         nextSequence = first;
         nextPosition = Segment.HEADER_BYTES;
         forgetReadAhead();
-        return true;
     }
 
     /** What was read ahead may since have been written over, so only a second look is believed to fail. */

@@ -45,6 +45,10 @@ public final class StreamSize {
         }
     }
 
+    public int segments() {
+        return firsts.length;
+    }
+
     /** The first number of the newest segment, or 0. */
     public long newestSegment() {
         return firsts.length == 0 ? 0 : firsts[0];

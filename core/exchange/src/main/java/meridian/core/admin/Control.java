@@ -1,15 +1,20 @@
 package meridian.core.admin;
 
 import meridian.core.rules.RuleVersions;
+import meridian.core.state.DiskReports;
 import meridian.core.state.Footprint;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
+import meridian.core.state.Storage;
 import meridian.core.state.Venue;
 import meridian.core.wire.Input;
+import meridian.protocol.sbe.DiskLevel;
+import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetCapacityDecoder;
+import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
 
@@ -23,12 +28,16 @@ public final class Control {
 
     private final Venue venue;
     private final Nodes nodes;
+    private final Storage storage;
+    private final DiskReports diskReports;
     private final Footprint footprint;
     private final Members members;
 
     public Control(State state, Members members) {
         this.venue = state.venue;
         this.nodes = state.nodes;
+        this.storage = state.storage;
+        this.diskReports = state.diskReports;
         this.footprint = state.footprint;
         this.members = members;
     }
@@ -39,6 +48,9 @@ public final class Control {
         }
         venue.setRules(RuleVersions.get(genesis.rules()));
         venue.setCapacity(FIRST_CAPACITY);
+        if (genesis.retentionSeconds() > 0) {
+            storage.setRetentionSeconds(genesis.retentionSeconds());
+        }
         members.openFirstOperator(genesis);
         for (int index = 0; index < MAX_WITNESSES; index++) {
             if (Nodes.inRange(genesis.witnesses(index))) {
@@ -77,6 +89,22 @@ public final class Control {
         }
         venue.setCapacity(request.maxOpenOrders());
         return null;
+    }
+
+    public RejectReason onSetRetention(SetRetentionDecoder request) {
+        if (request.seconds() < 1) {
+            return RejectReason.InvalidField;
+        }
+        storage.setRetentionSeconds(request.seconds());
+        return null;
+    }
+
+    public void onDiskReport(int node, DiskReportDecoder report) {
+        if (Input.isValid(report.sequencer(), Flag.SBE_UNKNOWN)
+                && Input.isValid(report.level(), DiskLevel.SBE_UNKNOWN)
+                && report.quorum() >= 1) {
+            diskReports.record(node, report.sequencer() == Flag.Yes, report.quorum(), report.level(), venue.nowNanos());
+        }
     }
 
     public void onSnapshotMarker(SnapshotMarkerDecoder marker) {

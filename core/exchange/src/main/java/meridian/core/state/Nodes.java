@@ -13,7 +13,7 @@ public final class Nodes extends DenseTable {
 
     private static final long LIVE_NANOS = 5_000_000_000L;
     /** Ticks come far more often, so a longer gap between records means that nothing could be sequenced. */
-    private static final long OUTAGE_NANOS = 1_000_000_000L;
+    static final long OUTAGE_NANOS = 1_000_000_000L;
 
     private static final Layout LAYOUT = new Layout("node", 8);
     private static final Column WITNESS = LAYOUT.unsigned("witness", Layout.FLAG_BITS);

@@ -9,6 +9,8 @@ public final class State {
     public final Nodes nodes = store.add(new Nodes(store));
     public final Fences fences = store.add(new Fences(store));
     public final Timelines timelines = store.add(new Timelines(store));
+    public final Storage storage = store.add(new Storage(store));
+    public final DiskReports diskReports = store.add(new DiskReports(store, storage));
     public final Assets assets = store.add(new Assets(store));
     public final Transfers transfers = store.add(new Transfers(store));
     public final Pricing pricing = store.add(new Pricing(store));

@@ -9,6 +9,7 @@ import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.Side;
 
@@ -71,6 +72,9 @@ public final class Liquidations {
     }
 
     public void onLiquidate(LiquidateDecoder proposal) {
+        if (state.storage.diskLevel() == DiskLevel.Full) {
+            return; // Nobody can trade, and the books are being emptied.
+        }
         if (proposal.accountId() == ROLL_CALL) {
             onRollCall(proposal);
         } else if (account.find(proposal.accountId())

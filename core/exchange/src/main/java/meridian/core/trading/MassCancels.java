@@ -10,6 +10,7 @@ import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -91,6 +92,19 @@ public final class MassCancels {
                 jobs.removeAfter(kept);
             } else {
                 kept = job;
+            }
+        }
+        if (state.storage.diskLevel() == DiskLevel.Full) {
+            emptyTheBooks();
+        }
+    }
+
+    /** Their owners can no longer reach them. */
+    private void emptyTheBooks() {
+        budget = ORDERS_PER_RECORD;
+        for (int id = 1; id <= state.sessions.highestRow() && budget > 0 && state.openOrders.count() > 0; id++) {
+            if (session.find(id) && session.openOrders() > 0) {
+                work(session.account(), id, ALL_INSTRUMENTS, state.venue.sequence(), CancelReason.DisksFull);
             }
         }
     }

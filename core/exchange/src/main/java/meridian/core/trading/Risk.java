@@ -11,8 +11,10 @@ import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.state.Storage;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 
@@ -23,12 +25,14 @@ import meridian.protocol.sbe.Side;
 final class Risk {
     private final Venue venue;
     private final Books books;
+    private final Storage storage;
     private final Margin margin;
     private final AccountSet changed;
 
     Risk(State state, Margin margin) {
         this.venue = state.venue;
         this.books = state.books;
+        this.storage = state.storage;
         this.margin = margin;
         this.changed = state.changed;
     }
@@ -36,6 +40,13 @@ final class Risk {
     /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
     RejectReason check(Ticket ticket, Side side, long price, long quantity, boolean reduceOnly, boolean mayRest) {
         Instrument instrument = ticket.instrument();
+        DiskLevel disks = storage.diskLevel();
+        if (disks == DiskLevel.Full) {
+            return RejectReason.DisksFull;
+        }
+        if (disks == DiskLevel.Low && !(instrument.isPerpetual() && isClosing(ticket.position, side, quantity))) {
+            return RejectReason.DisksLow;
+        }
         long hold = hold(instrument, side, price, reservedMark(ticket, side, price, mayRest), quantity);
         if (!instrument.isPerpetual()) {
             if (instrument.heldAsset(side) == Assets.MARGIN_ASSET && margin.isUnpriced(ticket.account.id())) {

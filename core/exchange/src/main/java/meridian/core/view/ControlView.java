@@ -2,11 +2,13 @@ package meridian.core.view;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import meridian.core.state.Fences;
 import meridian.core.state.Instruments;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
+import meridian.core.state.Storage;
 import meridian.core.state.Timelines;
 import meridian.core.state.Venue;
 
@@ -16,6 +18,7 @@ public final class ControlView {
     private final Nodes nodes;
     private final Fences fences;
     private final Timelines timelines;
+    private final Storage storage;
     private final Instruments instruments;
 
     ControlView(State state) {
@@ -23,6 +26,7 @@ public final class ControlView {
         this.nodes = state.nodes;
         this.fences = state.fences;
         this.timelines = state.timelines;
+        this.storage = state.storage;
         this.instruments = state.instruments;
     }
 
@@ -124,5 +128,13 @@ public final class ControlView {
                     fences.timeNanos(fence)));
         }
         return latest;
+    }
+
+    /** As of the record that is being applied, or else the last. */
+    public StorageView storage() {
+        return new StorageView(
+                TimeUnit.NANOSECONDS.toSeconds(storage.runningNanos(venue.nowNanos())),
+                storage.retentionSeconds(),
+                storage.diskLevel());
     }
 }

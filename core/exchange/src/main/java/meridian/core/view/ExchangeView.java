@@ -22,6 +22,7 @@ import meridian.core.state.Symbols;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Totals;
 import meridian.protocol.Channel;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -162,11 +163,12 @@ public abstract class ExchangeView {
         return account.find(accountId) && !account.isFlat() ? state.positions.nextId(accountId, instrumentId) : 0;
     }
 
-    /** Whether the perpetual's status and index let a liquidation close a position of this size. */
+    /** Whether the venue's disks, and the perpetual's status and index, let a liquidation close a position of this size. */
     public final boolean allowsLiquidating(int instrumentId, long size) {
-        return state.instruments
-                .listed(instrumentId)
-                .allowsLiquidating(size, state.venue.checked().lastTimeNanos());
+        return state.storage.diskLevel() != DiskLevel.Full
+                && state.instruments
+                        .listed(instrumentId)
+                        .allowsLiquidating(size, state.venue.checked().lastTimeNanos());
     }
 
     /** Whether an order rests as near to the mark as a liquidation of such a position could ever reach. */

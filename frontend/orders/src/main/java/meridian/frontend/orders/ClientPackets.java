@@ -7,7 +7,6 @@ import meridian.protocol.Envelope;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.MalformedPacketException;
 import meridian.protocol.soup.Notice.Code;
-import meridian.protocol.soup.Receipt;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 
@@ -16,7 +15,6 @@ final class ClientPackets implements LinkHandler {
     private final Connections connections;
     private final Sessions sessions;
 
-    private final Receipt receipt = new Receipt();
     private boolean listening = true;
 
     ClientPackets(Connections connections, Sessions sessions) {
@@ -45,8 +43,7 @@ final class ClientPackets implements LinkHandler {
         try {
             switch (length == 0 ? 0 : packet.getByte(offset)) {
                 case Soup.UNSEQUENCED_DATA -> onRequest(connection, packet, offset + 1, length - 1);
-                case Soup.CLIENT_HEARTBEAT -> onChatter(connection, length);
-                case Soup.DEBUG -> onDebug(connection, packet, offset, length);
+                case Soup.CLIENT_HEARTBEAT, Soup.DEBUG -> onChatter(connection, length);
                 case Soup.LOGIN_REQUEST -> onLogin(connection, LoginRequest.decode(packet, offset, length));
                 case Soup.LOGOUT_REQUEST -> connection.close();
                 default -> throw new MalformedPacketException("a client's packet has type L, U, R, O or +");
@@ -66,14 +63,6 @@ final class ClientPackets implements LinkHandler {
                     + Envelope.MAX_REQUEST_BYTES + " bytes, not " + length);
         }
         connection.session().onRequest(request, offset, length);
-    }
-
-    private void onDebug(Connection connection, DirectBuffer packet, int offset, int length)
-            throws MalformedPacketException {
-        if (connection.accepted() && receipt.read(packet, offset, length)) {
-            connection.session().cursor().onReceipt(receipt.from(), receipt.through());
-        }
-        onChatter(connection, length);
     }
 
     private void onChatter(Connection connection, int length) throws MalformedPacketException {

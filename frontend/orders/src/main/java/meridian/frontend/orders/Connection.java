@@ -37,6 +37,7 @@ final class Connection {
 
     private boolean loginRequested;
     private boolean runsTheVenue;
+    private boolean isOperator;
     private boolean accepted;
     private boolean closed;
     private boolean unflushed;
@@ -146,12 +147,17 @@ final class Connection {
     }
 
     void onAdmitted(SessionKind kind) {
+        isOperator = kind == SessionKind.Operator;
         runsTheVenue = kind == SessionKind.Operator || kind == SessionKind.PriceFeed;
     }
 
     /** Such a session never waits for a turn: without prices perpetuals stop, and overload is when an operator is needed. */
     boolean runsTheVenue() {
         return runsTheVenue;
+    }
+
+    boolean isOperator() {
+        return isOperator;
     }
 
     void onLoginSequenced(LiveSession started) {

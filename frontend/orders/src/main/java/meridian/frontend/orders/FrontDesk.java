@@ -132,6 +132,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     private void step(long nowNanos) {
         intake.setVenueNanos(replicas.venueNanos(), replicas.stalledNanos(nowNanos));
+        intake.setDisksFull(replicas.disksAreFull());
         intake.turns().setSessions(sessions.size());
         intake.turns().makeWayForRisk(replicas.riskIsBehind(), intake.venueNanos());
         health.review(nowNanos);
@@ -203,7 +204,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     }
 
     private void visit(Connection connection) {
-        connection.visit(connections.nowNanos(), health.venueUnavailable(), askOthers);
+        boolean unavailable = health.venueUnavailable() || (connection.accepted() && intake.isClosedTo(connection));
+        connection.visit(connections.nowNanos(), unavailable, askOthers);
         Drain draining = shedding != null ? shedding : drain;
         if (draining != null) {
             draining.visit(connection, connections.nowNanos());
@@ -215,7 +217,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     }
 
     private Notice adviceToScouts() {
-        if (justWoke() || cutOff || drain != null || isFull()) {
+        if (justWoke() || cutOff || drain != null || isFull() || replicas.disksAreFull()) {
             return new Notice(Code.UNAVAILABLE, 0, "this front end takes nobody just now");
         }
         return health.isPrompt()

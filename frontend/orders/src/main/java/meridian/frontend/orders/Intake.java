@@ -62,6 +62,7 @@ final class Intake {
     private int inFlight;
     private boolean answered;
     private boolean unsent;
+    private boolean disksAreFull;
     private long sentNanos;
     private long polledNanos;
     private long movedNanos;
@@ -100,6 +101,15 @@ final class Intake {
     /** That of all the desk's sessions together. */
     Habit habit() {
         return habit;
+    }
+
+    void setDisksFull(boolean full) {
+        disksAreFull = full;
+    }
+
+    /** A rejection is a record too, so while the venue's disks are full it is an outage for everybody but operators. */
+    boolean isClosedTo(Connection connection) {
+        return disksAreFull && !connection.isOperator();
     }
 
     boolean isCalm() {

@@ -64,6 +64,7 @@ final class Logins {
 
     private final Clock clock;
     private final ReplicaPair replicas;
+    private final Intake intake;
     private final SequencedLogins sequenced;
     private final BooleanSupplier justWoke;
     private final BooleanSupplier full;
@@ -93,6 +94,7 @@ final class Logins {
         guesses = reception.guesses();
         homes = reception.homes();
         this.replicas = replicas;
+        this.intake = intake;
         this.justWoke = justWoke;
         this.full = full;
         sequenced = new SequencedLogins(
@@ -230,6 +232,10 @@ final class Logins {
         attempt.connection().onAdmitted(verdict.kind());
         if (full.getAsBoolean() && !attempt.connection().runsTheVenue()) {
             attempt.tryAgain("this front end is full");
+            return;
+        }
+        if (intake.isClosedTo(attempt.connection())) {
+            attempt.tryAgain("the venue has cancelled all orders and halted, because its disks are full");
             return;
         }
         if (!sequenced.offer(attempt, verdict)) {

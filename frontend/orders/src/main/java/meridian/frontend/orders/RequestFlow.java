@@ -106,7 +106,7 @@ final class RequestFlow {
         boolean hasCredit = inFlight < MOST_IN_FLIGHT
                 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce());
         boolean mayGoAtOnce = hasCredit || mayUseReserve(request, offset);
-        if (waiting == 0 && mayGoAtOnce) {
+        if (waiting == 0 && mayGoAtOnce && !intake.isClosedTo(connection)) {
             intake.request(sessionId, epoch, request, offset, length);
             onSent(Envelope.requestId(request, offset), hasCredit ? Lane.ORDINARY : Lane.QUIET);
             if (inFlight < mostInFlight()) {
@@ -161,6 +161,9 @@ final class RequestFlow {
     /** Returns how many requests it sent. A turn of the busy is for timely ones, so it first sends late ones if it can. */
     int takeTurn() {
         awaitsTurn = false;
+        if (intake.isClosedTo(connection)) {
+            return 0;
+        }
         if (!quiet && hasLateRequest() && intake.turns().credits(Lane.LATE).areLeft()) {
             sendLateRequests();
         }
@@ -331,11 +334,12 @@ final class RequestFlow {
     }
 
     void review() {
-        if (waiting > 0 && !awaitsTurn && maySend()) {
+        boolean open = !intake.isClosedTo(connection);
+        if (open && waiting > 0 && !awaitsTurn && maySend()) {
             awaitsTurn = true;
             quiet = intake.turns().join(this);
         }
-        if (!latePlace.isTaken() && maySendLate() && hasLateRequest()) {
+        if (open && !latePlace.isTaken() && maySendLate() && hasLateRequest()) {
             intake.turns().late().join(latePlace, owedSinceNanos());
         }
         boolean reads = !leaving && (waiting == 0 ? maySend() : maySendLate() && !backlog.isFull());

@@ -2,7 +2,6 @@ package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import meridian.delivery.DeliveryReport;
 import meridian.delivery.Replay;
 import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice.Code;
@@ -21,8 +20,6 @@ final class ResponseCursor implements Replay.Reader {
     private final int sessionId;
     private final int epoch;
 
-    private long receivedFrom;
-    private long receivedThrough;
     private long next;
     private long newest;
     private long last = Long.MAX_VALUE;
@@ -58,18 +55,6 @@ final class ResponseCursor implements Replay.Reader {
             urgentThrough = loggedInNumber;
         }
         catchUp();
-    }
-
-    /** A client cannot have what is yet to be sent. */
-    void onReceipt(long from, long through) {
-        if (through < next) {
-            receivedFrom = from;
-            receivedThrough = through;
-        }
-    }
-
-    void report(DeliveryReport delivered) {
-        delivered.add(sessionId, receivedFrom, receivedThrough);
     }
 
     boolean isBehind() {

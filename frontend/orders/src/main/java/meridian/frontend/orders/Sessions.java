@@ -2,7 +2,6 @@ package meridian.frontend.orders;
 
 import java.util.ArrayList;
 import java.util.List;
-import meridian.delivery.DeliveryReport;
 import meridian.delivery.MessageHandler;
 import meridian.delivery.ReplicaPair;
 import meridian.protocol.Envelope;
@@ -20,7 +19,6 @@ final class Sessions implements MessageHandler {
     private final Intake intake;
     private final Logins logins;
     private final Replays replays;
-    private final DeliveryReport delivered;
     private final Int2ObjectHashMap<LiveSession> live = new Int2ObjectHashMap<>(1_024, 0.4f);
     private final List<LiveSession> loggedOut = new ArrayList<>();
     private final ExpandableArrayBuffer packet = new ExpandableArrayBuffer();
@@ -31,7 +29,6 @@ final class Sessions implements MessageHandler {
         this.replicas = replicas;
         this.intake = intake;
         this.logins = logins;
-        delivered = new DeliveryReport(replicas, nowNanos());
         replays = new Replays(replicas, nowNanos());
     }
 
@@ -66,10 +63,6 @@ final class Sessions implements MessageHandler {
         }
         loggedOut.clear();
         replays.poll(nowNanos);
-        if (delivered.beginRound(nowNanos)) {
-            live.values().forEach(session -> session.cursor().report(delivered));
-            delivered.send();
-        }
     }
 
     @Override

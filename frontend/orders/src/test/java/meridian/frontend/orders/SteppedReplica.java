@@ -19,6 +19,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
@@ -57,9 +58,6 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     long oldestRetained = 1;
     /** Those in which it applied all that it could. */
     long busyCycles;
-
-    /** By session: the first and last response that front ends have reported as delivered. */
-    final Map<Integer, List<Long>> delivered = new HashMap<>();
 
     private final Network network;
     private final Ingress ingress;
@@ -179,11 +177,6 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     }
 
     @Override
-    public void onDelivered(Channel channel, int key, int engine, long from, long through) {
-        delivered.put(key, List.of(from, through));
-    }
-
-    @Override
     public Node node() {
         return this;
     }
@@ -230,6 +223,11 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     @Override
     public boolean riskIsBehind() {
         return riskIsBehind;
+    }
+
+    @Override
+    public boolean disksAreFull() {
+        return core.control().storage().diskLevel() == DiskLevel.Full;
     }
 
     @Override

@@ -117,6 +117,7 @@ record Sizing(Workload workload, int cores, boolean tls) {
                 .count(NodeRole.FEEDS.label(), frontEnds(workload.audience()))
                 .set(Setting.FEEDS_CONNECTIONS, feedsConnections())
                 .set(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT, feedsConnectionsPerAccount())
+                .set(Setting.INITIAL_RETENTION_S, retentionSeconds())
                 .set(Setting.RETAIN_MESSAGES, retainedMessages())
                 .set(Setting.WARM_UP_MS, needsWarmUp() ? Setting.WARM_UP_MS.defaultValue() : 0);
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;
@@ -158,6 +159,15 @@ record Sizing(Workload workload, int cores, boolean tls) {
                 .mapToDouble(phase -> phase.rate() * phase.seconds())
                 .sum();
         return RETAINED_MESSAGES + (long) unread;
+    }
+
+    /** Likewise. With the usual four days, a long run would need the disks of a real venue. */
+    private long retentionSeconds() {
+        return 1
+                + (long) Math.ceil(workload.phases().stream()
+                        .filter(phase -> phase.slowReaderShare() > 0)
+                        .mapToDouble(phase -> phase.seconds())
+                        .sum());
     }
 
     private int threads(int rateEach, int coresEach) {

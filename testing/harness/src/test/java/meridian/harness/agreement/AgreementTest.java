@@ -44,6 +44,7 @@ class AgreementTest {
                 .nodes(NodeRole.DROPCOPY, 0)
                 .set(Setting.SEGMENT_MB, 1)
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, 20_000)
+                .set(Setting.INITIAL_RETENTION_S, 1)
                 .set(Setting.RETAIN_MESSAGES, 30_000));
     }
 

@@ -50,7 +50,7 @@ class ArchivedOutputTest {
     }
 
     @Test
-    void historyIsDroppedWhileASnapshotterIsAwayAndNoOutputIsLostByWipingEachInTurn(@TempDir Path directory) {
+    void onceHistoryIsDroppedNoOutputIsLostByWipingEachSnapshotterInTurn(@TempDir Path directory) {
         try (RunningVenue venue = new RunningVenue(Layout.SPREAD
                 .withTwoFrontEnds(directory)
                 .nodes(NodeRole.GATEWAY, 1)
@@ -59,15 +59,14 @@ class ArchivedOutputTest {
                 .nodes(NodeRole.MARKETDATA, 0)
                 .nodes(NodeRole.DROPCOPY, 0)
                 .set(Setting.SEGMENT_MB, 1)
+                .set(Setting.INITIAL_RETENTION_S, 1)
                 .set(Setting.RETAIN_MESSAGES, 0)
-                // One archive is enough only for an operator who has said so, and on a disk that is short of room.
-                .set(Setting.DROP_UNARCHIVED_HISTORY, 1)
-                .set(Setting.OUTPUT_RESERVE_MB, 1 << 24)
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, SNAPSHOT_EVERY))) {
             List<Response> outcomes = new ArrayList<>(trade(venue));
             venue.cluster.wipe("snapshotter-2");
             outcomes.addAll(trade(venue));
             long last = outcomes.get(outcomes.size() - 1).header().sequence();
+            venue.cluster.start("snapshotter-2");
             venue.await("history to be dropped", () -> {
                 venue.churn(SNAPSHOT_EVERY);
                 return venue.status("relay-1").number("stream_oldest") > last;

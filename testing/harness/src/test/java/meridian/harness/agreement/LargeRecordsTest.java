@@ -34,8 +34,10 @@ class LargeRecordsTest {
 
     @Test
     void historyIsKeptWithinItsSizeButOnlyOnceSnapshotsCoverIt(@TempDir Path directory) {
-        ClusterLayout layout =
-                new ClusterLayout(directory).set(Setting.SEGMENT_MB, 1).set(Setting.RETAIN_MB, RETAIN_MB);
+        ClusterLayout layout = new ClusterLayout(directory)
+                .set(Setting.SEGMENT_MB, 1)
+                .set(Setting.INITIAL_RETENTION_S, 1)
+                .set(Setting.RETAIN_MB, RETAIN_MB);
         List.of(
                         NodeRole.SEQUENCER,
                         NodeRole.RELAY,

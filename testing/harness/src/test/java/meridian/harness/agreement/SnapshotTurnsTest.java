@@ -22,6 +22,7 @@ class SnapshotTurnsTest {
                 .withTwoFrontEnds(directory)
                 .set(Setting.SEGMENT_MB, 1)
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, 5_000)
+                .set(Setting.INITIAL_RETENTION_S, 1)
                 .set(Setting.RETAIN_MESSAGES, 5_000))) {
             venue.await("both to have had turns, and history to be dropped", () -> {
                 venue.churn(1_000);

@@ -93,7 +93,7 @@ class BenchTest {
         assertThat(report.get("layout").asText()).isEqualTo("compact");
         assertThat(report.get("settings").fieldNames())
                 .toIterable()
-                .containsExactly("jvm_flags", "retain_messages", "warm_up_ms");
+                .containsExactly("initial_retention_s", "jvm_flags", "retain_messages", "warm_up_ms");
         assertThat(report.get("cpu_us_per_request").asDouble()).isPositive();
         assertThat(report.at("/busiest_threads/sequencer/share").asDouble()).isPositive();
         assertThat(report.at("/phases/0/quiet_half_latency_us/p99").asLong()).isPositive();

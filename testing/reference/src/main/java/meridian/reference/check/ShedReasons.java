@@ -14,6 +14,8 @@ public final class ShedReasons {
             // For want of price feeds or a risk replica.
             RejectReason.StaleIndex,
             // For want of disk or memory.
+            RejectReason.DisksLow,
+            RejectReason.DisksFull,
             RejectReason.VenueFull);
 
     private ShedReasons() {}

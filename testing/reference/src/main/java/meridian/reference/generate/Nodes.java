@@ -3,6 +3,8 @@ package meridian.reference.generate;
 import java.util.function.IntConsumer;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.DiskLevel;
+import meridian.protocol.sbe.DiskReportEncoder;
 import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
@@ -68,6 +70,16 @@ final class Nodes {
                         .oldestRules((short) 1)
                         .newestRules((short) 2)
                         .heapMegabytes(megabytes));
+    }
+
+    void reportDisk(int node, int level) {
+        tape.send(
+                RecordKind.SERVICE,
+                node,
+                tape.start(new DiskReportEncoder())
+                        .sequencer(dice.flag(node <= 3))
+                        .quorum(dice.spoilShort(node <= 3 ? 2 : 1))
+                        .level(DiskLevel.get((short) level)));
     }
 
     /** Every node that may have been made a witness, since a switch needs the word of each. */

@@ -18,6 +18,7 @@ import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
+import meridian.protocol.sbe.SetRetentionEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Owner;
@@ -170,6 +171,10 @@ final class Operators {
                 tape.start(new ChangeCredentialEncoder())
                         .sessionId(dice.spoilInt(sessionId))
                         .putCredential(credential, 0, credential.length));
+    }
+
+    void setRetention() {
+        tape.request(OPERATOR, tape.start(new SetRetentionEncoder()).seconds(dice.oneOf(-1, 0, 1, Integer.MAX_VALUE)));
     }
 
     void setCapacity(int maxOpenOrders) {

@@ -3,6 +3,7 @@ package meridian.reference.generate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
@@ -21,6 +22,7 @@ public final class SequenceGenerator implements OutputHandler {
     private static final int MAX_MARKETS = 7;
     private static final int ACTIONS_PER_SHED_ORDER = 200;
     private static final int MAX_OWNERS = 40;
+    private static final int DISKS = 5;
 
     private final Dice dice;
     private final World world;
@@ -67,6 +69,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(10, this::drainAccount);
         weigh(3, this::squeezeCapacity);
         weigh(2, this::squeezeMemory);
+        weigh(1, this::squeezeDisks);
         weigh(60, () -> world.markets.forEach(market -> nodes.jumpTo(market, market.mid)));
         weigh(10, this::grow);
         weigh(10, () -> scenarios.crash(dice.pick(world.markets)));
@@ -181,6 +184,22 @@ public final class SequenceGenerator implements OutputHandler {
             traders.newOrder(dice.pick(dice.oneIn(2) ? world.whales : world.traders), dice.pick(world.markets));
         }
         unspoiled(1, () -> operators.setCapacity(2_000_000)).run();
+    }
+
+    /** For a while disks run short, and their reports grow old. They are seldom full, since that empties the books. */
+    private void squeezeDisks() {
+        int worstLevel = dice.oneIn(5) ? 3 : 1;
+        operators.setRetention();
+        for (int count = 0; count < 20; count++) {
+            nodes.reportDisk(dice.between(1, DISKS), dice.between(0, worstLevel));
+            traders.newOrder();
+            traders.replace();
+            nodes.proposeLiquidation(dice.pick(world.owners), dice.pick(world.markets));
+            tape.nowNanos += worstLevel > 1 ? dice.oneOf(0, 1_000, 1_000, 1_000, 1_001) * Tape.MILLISECOND : 0;
+            tape.sendEmpty(RecordKind.TICK, 0);
+        }
+        unspoiled(1, () -> IntStream.rangeClosed(1, DISKS).forEach(node -> nodes.reportDisk(node, 0)))
+                .run();
     }
 
     /** For a while a replica's heap is about as small as the venue can do with. */

@@ -115,6 +115,10 @@ final class Cancelling {
             }
         }
         venue.countIf(cancelledInRecord > 0, Case.CANCEL_JOB_WORKED_ON);
+        if (venue.disks.areFull()) {
+            mostInRecord = cancelledInRecord + MAX_PER_RECORD;
+            workOn(new Job(venue.sessions.values(), ALL_INSTRUMENTS, CancelReason.DisksFull, venue.sequence));
+        }
     }
 
     void showAtMost(Order order, long quantity) {

@@ -17,6 +17,7 @@ import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
+import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -35,6 +36,7 @@ import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.Side;
@@ -87,6 +89,7 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new ListInstrumentDecoder(), OPERATORS, markets::listInstrument);
         requests.thenDone(new SetInstrumentStatusDecoder(), OPERATORS, markets::setStatus);
         requests.thenDone(new SetCapacityDecoder(), OPERATORS, markets::setCapacity);
+        requests.thenDone(new SetRetentionDecoder(), OPERATORS, venue.disks::setRetention);
         requests.thenDone(new OpenAccountDecoder(), OPERATORS, membership::openAccount);
         requests.thenDone(new OpenSessionDecoder(), OPERATORS, membership::openSession);
         requests.thenDone(new OpenClearingSessionDecoder(), OPERATORS, clearing::openSession);
@@ -193,6 +196,7 @@ public final class Exchange implements RecordHandler {
         switch (payload.template()) {
             case GenesisDecoder.TEMPLATE_ID -> governance.genesis(payload.read(new GenesisDecoder()));
             case NodeAliveDecoder.TEMPLATE_ID -> governance.nodeAlive(nodeId, payload.read(new NodeAliveDecoder()));
+            case DiskReportDecoder.TEMPLATE_ID -> governance.diskReport(nodeId, payload.read(new DiskReportDecoder()));
             case LiquidateDecoder.TEMPLATE_ID -> liquidation.onProposal(payload.read(new LiquidateDecoder()));
             case ReserveClearingNumberDecoder.TEMPLATE_ID ->
                 clearing.reserveNumber(payload.read(new ReserveClearingNumberDecoder()));

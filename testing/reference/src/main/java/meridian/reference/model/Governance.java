@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
@@ -66,6 +67,10 @@ final class Governance {
         venue.memory.onHeaps(nodes.values().stream()
                 .filter(node -> venue.witnesses.contains(node.nodeId) || runningNanos - node.runningNanos <= LIVE_NANOS)
                 .mapToInt(Announcement::heapMegabytes));
+    }
+
+    void diskReport(int nodeId, DiskReportDecoder report) {
+        venue.disks.onReport(nodeId, report, runningNanos);
     }
 
     void setWitness(SetWitnessDecoder request) {

@@ -43,6 +43,9 @@ final class Liquidation {
     }
 
     void onProposal(LiquidateDecoder proposal) {
+        if (venue.disks.areFull()) {
+            return;
+        }
         List<Integer> names = IntStream.range(0, LiquidateDecoder.counterpartiesLength())
                 .mapToObj(proposal::counterparties)
                 .toList();

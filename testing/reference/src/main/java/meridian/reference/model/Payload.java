@@ -2,6 +2,7 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
+import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -67,6 +68,7 @@ final class Payload {
             case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.observedAtEncodingOffset();
             case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
             case SetWitnessDecoder.TEMPLATE_ID -> SetWitnessDecoder.expectedCountEncodingOffset();
+            case GenesisDecoder.TEMPLATE_ID -> GenesisDecoder.retentionSecondsEncodingOffset();
             case NodeAliveDecoder.TEMPLATE_ID -> NodeAliveDecoder.heapMegabytesEncodingOffset();
             default -> decoder.sbeBlockLength();
         };

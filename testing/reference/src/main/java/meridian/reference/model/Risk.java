@@ -14,6 +14,7 @@ final class Risk {
 
     /** The order must not yet count against its account, and does not afterwards. */
     void check(Order order) {
+        venue.disks.check(order);
         Instrument instrument = order.instrument;
         if (!instrument.perpetual) {
             venue.check(

@@ -21,6 +21,7 @@ final class Venue {
     final Set<Integer> witnesses = new HashSet<>();
     final Set<Order> icebergs = new HashSet<>();
     final Memory memory = new Memory(this);
+    final Disks disks = new Disks();
     final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */
     int rules;

@@ -13,6 +13,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.keys.KeyWarnings;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.DiskLevel;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -76,7 +77,29 @@ public final class StatusCommand extends ClusterCommand {
                     "The disk is full at %s.%nSequencers, relays and snapshotters stop without room: see docs/runbooks/full-disk.md.%n",
                     full.stream().map(NodeStatus::name).collect(Collectors.joining(", ")));
         }
+        warnOfShortDisks(statuses, out);
         warnOfSmallHeaps(statuses, out);
+    }
+
+    private static void warnOfShortDisks(List<NodeStatus> statuses, PrintWriter out) {
+        String names = statuses.stream()
+                .filter(status -> status.number("disk_level") > 0)
+                .map(NodeStatus::name)
+                .collect(Collectors.joining(", "));
+        long level = statuses.stream()
+                .filter(NodeStatus::ready)
+                .mapToLong(status -> status.number("venue_disk_level"))
+                .reduce(0, Math::max);
+        if (!names.isEmpty()) {
+            out.printf(
+                    "Warning: the disk is short of room at %s.%nThe venue %s: see docs/runbooks/full-disk.md.%n",
+                    names,
+                    switch (DiskLevel.get((short) level)) {
+                        case Full -> "has cancelled every order and halted";
+                        case Low -> "takes only closing orders";
+                        default -> "refuses orders once it depends on such a node";
+                    });
+        }
     }
 
     private static void warnOfSmallHeaps(List<NodeStatus> statuses, PrintWriter out) {
