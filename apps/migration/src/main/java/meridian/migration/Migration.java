@@ -19,6 +19,7 @@ import meridian.migration.format6.OldRelease;
 import meridian.platform.ClusterConfig;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ConfigException;
+import meridian.platform.config.TextFile;
 import meridian.platform.disk.DataFormat;
 import meridian.platform.disk.OwnerOnly;
 import meridian.platform.disk.SharedDisk;
@@ -184,7 +185,7 @@ public final class Migration {
     /** The copy gives it the old one's owner and permissions. */
     private ClusterConfig writeClusterFile(OldHistory history) throws IOException {
         Files.copy(clusterFile, newClusterFile, StandardCopyOption.COPY_ATTRIBUTES);
-        Files.writeString(newClusterFile, ClusterFileSteps.apply(Files.readString(clusterFile), history.end()));
+        Files.writeString(newClusterFile, ClusterFileSteps.apply(TextFile.read(clusterFile), history.end()));
         FileTrees.force(newClusterFile);
         SharedDisk.forceDirectory(newClusterFile.getParent());
         afterEachChange.run();

@@ -2,10 +2,10 @@ package meridian.platform;
 
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Collectors;
+import meridian.platform.config.TextFile;
 
 /**
  * Where a cluster's PEM files lie. Nodes and operators have an authority each, so that neither can pass for the other.
@@ -46,7 +46,8 @@ public record Keys(Path directory) {
     /** @throws IOException if the list is missing or damaged, which must not let anybody in */
     public Set<BigInteger> revoked() throws IOException {
         try {
-            return Files.readAllLines(revocations()).stream()
+            return TextFile.read(revocations())
+                    .lines()
                     .map(line -> line.strip().split("\\s")[0])
                     .filter(word -> !word.isEmpty() && !word.startsWith("#"))
                     .map(serial -> new BigInteger(serial, 16))

@@ -2,13 +2,13 @@ package meridian.platform;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import meridian.platform.config.TextFile;
 
 /**
  * A gateway replica's word to the leading sequencer that a front end has shown it a session's password. Both hold a secret
@@ -42,7 +42,8 @@ public final class LoginTickets {
 
     /** @throws IllegalArgumentException unless the file has secrets in hexadecimal, one on each line */
     public static LoginTickets read(Path file) throws IOException {
-        List<String> lines = Files.readAllLines(file);
+        List<String> lines =
+                TextFile.read(file).strip().lines().map(String::strip).toList();
         if (lines.isEmpty()
                 || !lines.stream().allMatch(line -> line.matches("\\p{XDigit}{" + 2 * SECRET_BYTES + "}"))) {
             throw new IllegalArgumentException(file + " does not hold valid secrets");

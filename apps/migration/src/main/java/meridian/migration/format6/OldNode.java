@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import meridian.migration.FileTrees;
 import meridian.migration.MigrationException;
+import meridian.platform.config.TextFile;
 
 /** A node of the old cluster file, and where its directory is to be found on this machine. */
 public record OldNode(int id, String name, Set<String> roles, String host, Path directory) {
@@ -53,7 +53,7 @@ public record OldNode(int id, String name, Set<String> roles, String host, Path 
 
     private static JsonNode parse(Path clusterFile) throws IOException {
         try {
-            return new TomlMapper().readTree(Files.readString(clusterFile));
+            return new TomlMapper().readTree(TextFile.read(clusterFile));
         } catch (JacksonException e) {
             throw new MigrationException(clusterFile + " is not valid TOML: " + e.getOriginalMessage(), e);
         }

@@ -1,18 +1,22 @@
 package meridian.operator.venue;
 
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import meridian.operator.OperatorException;
+import meridian.platform.config.TextFile;
 
 /** The passwords of the sessions that the command line may use, in a file that only its owner can read. */
 public record Passwords(Path file) {
     public static final int FIRST_OPERATOR = 1;
+
+    private static final Pattern LINE = Pattern.compile("|#.*|(?<session>\\d+)\\s*=\\s*(?<password>.*)");
 
     public static Passwords beside(Path clusterFile) {
         return new Passwords(clusterFile.resolveSibling("passwords"));
@@ -28,13 +32,26 @@ public record Passwords(Path file) {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
-        Properties lines = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
-            lines.load(reader);
-        } catch (IOException e) {
-            throw new OperatorException("cannot read " + file + ": " + e, e);
+        Optional<String> password = Optional.empty();
+        List<String> lines = lines();
+        for (int index = 0; index < lines.size(); index++) {
+            Matcher line = LINE.matcher(lines.get(index).strip());
+            if (!line.matches()) {
+                throw new OperatorException(file + ", line " + (index + 1) + " is not of the form SESSION=PASSWORD");
+            }
+            if (Integer.toString(sessionId).equals(line.group("session"))) {
+                password = Optional.of(line.group("password"));
+            }
         }
-        return Optional.ofNullable(lines.getProperty(Integer.toString(sessionId)));
+        return password;
+    }
+
+    private List<String> lines() {
+        try {
+            return TextFile.read(file).lines().toList();
+        } catch (IOException e) {
+            throw new OperatorException(e.getMessage(), e);
+        }
     }
 
     /** The last line for a session counts. */

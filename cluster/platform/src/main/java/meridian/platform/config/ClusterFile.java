@@ -48,7 +48,7 @@ public final class ClusterFile {
                 readSettings(new TomlTable(file + ", [settings]", top.content().path("settings"))),
                 top.has("keys")
                         ? Optional.of(
-                                new Keys(base.resolve(top.text("keys", "keys")).normalize()))
+                                new Keys(base.resolve(top.path("keys", "keys")).normalize()))
                         : Optional.empty());
     }
 
@@ -59,10 +59,9 @@ public final class ClusterFile {
 
     private static String content(Path file) {
         try {
-            return Files.readString(file);
+            return TextFile.read(file);
         } catch (IOException e) {
-            throw new ConfigException(
-                    "cannot read the cluster file " + file + " (" + e.getClass().getSimpleName() + ")");
+            throw new ConfigException("the cluster file: " + e.getMessage());
         }
     }
 
@@ -132,16 +131,16 @@ public final class ClusterFile {
                     "is of no use to a " + roles.iterator().next().label()
                             + ", which only other nodes connect to; remove it");
         }
-        String host = table.text("host", "10.0.0.1");
+        String host = table.host("host", "10.0.0.1");
         return new NodeConfig(
                 (int) table.number("id", 1, MAX_NODE_ID),
                 name,
                 roles,
                 host,
-                table.has("admin_host") ? table.text("admin_host", "10.0.1.1") : host,
-                table.has("client_host") ? table.text("client_host", "192.0.2.1") : host,
+                table.has("admin_host") ? table.host("admin_host", "10.0.1.1") : host,
+                table.has("client_host") ? table.host("client_host", "192.0.2.1") : host,
                 (int) table.number("port", 1, MAX_FIRST_PORT),
-                base.resolve(table.text("directory", "/var/lib/meridian/" + name))
+                base.resolve(table.path("directory", "/var/lib/meridian/" + name))
                         .normalize());
     }
 

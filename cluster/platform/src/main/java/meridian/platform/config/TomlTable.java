@@ -28,6 +28,24 @@ record TomlTable(String place, JsonNode content) {
         return value.asText();
     }
 
+    /** A name or an address. Whether it exists shows only when it is used, since a name may come and go. */
+    String host(String key, String example) {
+        String host = text(key, example);
+        if (!host.matches("[\\w.-]+|\\[?[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,}(%[\\w.-]+)?]?")) {
+            throw refusal(key, "cannot be \"" + host + "\"; give a name or an address, with no blank and no port");
+        }
+        return host;
+    }
+
+    /** A blank at either end would name another directory than the one that was meant, and a node would start empty there. */
+    String path(String key, String example) {
+        String path = text(key, example);
+        if (path.matches("(?sU)\\s.*|.*\\s|.*\\p{Cntrl}.*")) {
+            throw refusal(key, complaint(content.path(key)) + "; remove the blank or control character");
+        }
+        return path;
+    }
+
     long number(String key, long min, long max) {
         JsonNode value = content.path(key);
         if (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() < min || value.asLong() > max) {

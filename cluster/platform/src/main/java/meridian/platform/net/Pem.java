@@ -4,7 +4,6 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -13,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import meridian.platform.config.TextFile;
 
 /**
  * Reads the files that {@code meridian keys} makes. Netty could, but it would start Bouncy Castle to do so, which
@@ -23,7 +23,7 @@ final class Pem {
 
     static PrivateKey privateKey(File file) {
         try {
-            String base64 = Files.readString(file.toPath()).replaceAll("-----[A-Z ]+-----|\\s", "");
+            String base64 = TextFile.read(file.toPath()).replaceAll("-----[A-Z ]+-----|\\s", "");
             return KeyFactory.getInstance("EC")
                     .generatePrivate(new PKCS8EncodedKeySpec(Base64.getDecoder().decode(base64)));
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
     private ClusterConfig cluster;
@@ -38,6 +40,46 @@ class ClusterFileTest {
     @Test
     void whatIsWrittenReadsBackTheSame() {
         assertThat(ClusterFile.read(file)).isEqualTo(cluster);
+    }
+
+    @Test
+    void aFileAsWindowsSavesItReadsTheSame() throws IOException {
+        Files.writeString(
+                file, "\uFEFF# Z\u00fcrich\r\n" + Files.readString(file).replace("\n", " \r\n"));
+
+        assertThat(ClusterFile.read(file)).isEqualTo(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"windows-1252", "UTF-16"})
+    void anotherEncodingIsNamedAsTheCause(Charset encoding) throws IOException {
+        Files.writeString(file, "# Z\u00fcrich\n" + Files.readString(file), encoding);
+
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining(file + " is not in UTF-8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1 ", " a", "a\u00a0", "", "a:9000", "http://a", "a,b"})
+    void aPastedHostIsRefusedWithItsPlace(String host) throws IOException {
+        Files.writeString(file, Files.readString(file).replace("127.0.0.1", host));
+
+        assertThatThrownBy(() -> ClusterFile.read(file))
+                .hasMessageContaining("[[node]] number 1: 'host' cannot be \"" + host + "\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node-1.example.", "::1", "[::1]", "fe80::1%eth0", "::ffff:127.0.0.1"})
+    void everyFormOfHostIsTaken(String host) throws IOException {
+        Files.writeString(file, Files.readString(file).replace("127.0.0.1", host));
+
+        assertThat(ClusterFile.read(file).nodes().get(0).host()).isEqualTo(host);
+    }
+
+    @Test
+    void aBlankAfterADirectoryDoesNotStartTheNodeSomewhereElse() throws IOException {
+        Files.writeString(file, Files.readString(file).replaceAll("(directory = \".*)\"", "$1 \""));
+
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContainingAll("'directory'", "blank");
     }
 
     @Test

@@ -1,0 +1,47 @@
+package meridian.operator.venue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PasswordsTest {
+    private Passwords passwords;
+
+    @BeforeEach
+    void chooseAFile(@TempDir Path directory) {
+        passwords = new Passwords(directory.resolve("passwords"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a\\nb", "ends\\", "a=b #c", "=:!"})
+    void aPasswordReadsBackAsItWasWritten(String password) {
+        passwords.put(1, password);
+        passwords.put(2, "next");
+
+        assertThat(passwords.of(1)).isEqualTo(password);
+        assertThat(passwords.of(2)).isEqualTo("next");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\uFEFF1=secret", "1=secret \r\n", "\n # note\n 1 = secret", "1=old\n11=other\n1=secret"})
+    void aFileAsPeopleSaveItGivesTheSamePassword(String content) throws IOException {
+        Files.writeString(passwords.file(), content);
+
+        assertThat(passwords.of(1)).isEqualTo("secret");
+    }
+
+    @Test
+    void aMistypedLineIsNamedButNotShown() throws IOException {
+        Files.writeString(passwords.file(), "1=old\nsession 1=secret\n");
+
+        assertThatThrownBy(() -> passwords.of(1)).hasMessageContaining("line 2").hasMessageNotContaining("secret");
+    }
+}
