@@ -13,6 +13,7 @@
     <type name="OperatorName" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
     <type name="CompId" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
     <type name="ActionText" primitiveType="char" length="512" characterEncoding="US-ASCII"/>
+    <type name="ReferenceText" primitiveType="char" length="128" characterEncoding="US-ASCII"/>
     <type name="CredentialBytes" primitiveType="uint8" length="48" description="A 16-byte salt, then SHA-256 of salt and password"/>
     <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
     <type name="NodeIds" primitiveType="int16" length="5" description="0 marks an unused place"/>
@@ -127,6 +128,10 @@
       <validValue name="DisksLow">45</validValue>
       <validValue name="DisksFull">46</validValue>
       <validValue name="TooManySessions">48</validValue>
+      <validValue name="ReferenceConflict">56</validValue>
+      <validValue name="ReferenceContentsUnknown">57</validValue>
+      <validValue name="SimilarReference">58</validValue>
+      <validValue name="WithdrawalsFrozen">59</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -138,6 +143,22 @@
       <validValue name="Ample">0</validValue>
       <validValue name="Low">1</validValue>
       <validValue name="Full">2</validValue>
+    </enum>
+    <enum name="TransferKind" encodingType="uint8">
+      <validValue name="Unknown">0</validValue>
+      <validValue name="Deposit">1</validValue>
+      <validValue name="Withdrawal">2</validValue>
+      <validValue name="FundInsurance">3</validValue>
+    </enum>
+    <enum name="ChangeCause" encodingType="uint8">
+      <validValue name="Statement">1</validValue>
+      <validValue name="Deposit">2</validValue>
+      <validValue name="Withdrawal">3</validValue>
+      <validValue name="LiquidationPenalty">4</validValue>
+      <validValue name="InsurancePayment">5</validValue>
+      <validValue name="Liquidation">6</validValue>
+      <validValue name="Deleveraging">7</validValue>
+      <validValue name="Settlement">8</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -244,6 +265,7 @@
     <field name="burst" id="7" type="int32"/>
     <field name="credential" id="8" type="CredentialBytes"/>
     <field name="firmBps" id="9" type="int16"/>
+    <field name="ordersOnly" id="10" type="Flag" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="OpenClearingSession" id="36" sinceVersion="3">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -268,6 +290,7 @@
     <field name="assetId" id="3" type="int16"/>
     <field name="amount" id="4" type="int64"/>
     <field name="reference" id="5" type="int64"/>
+    <field name="referenceText" id="6" type="ReferenceText" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="Withdraw" id="26">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -275,11 +298,13 @@
     <field name="assetId" id="3" type="int16"/>
     <field name="amount" id="4" type="int64"/>
     <field name="reference" id="5" type="int64"/>
+    <field name="referenceText" id="6" type="ReferenceText" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="FundInsurance" id="27">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="amount" id="2" type="int64"/>
     <field name="reference" id="3" type="int64"/>
+    <field name="referenceText" id="4" type="ReferenceText" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="SetInstrumentStatus" id="28">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -320,6 +345,11 @@
     <field name="instrumentId" id="2" type="int16"/>
     <field name="price" id="3" type="int64"/>
     <field name="observedAt" id="4" type="int64" sinceVersion="2"/>
+  </sbe:message>
+  <sbe:message name="FreezeWithdrawals" id="45" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="frozen" id="3" type="Flag"/>
   </sbe:message>
 
   <!-- Records that the venue's own nodes put into the sequence. -->
@@ -444,6 +474,9 @@
     <field name="quantity" id="10" type="int64"/>
     <field name="openQuantity" id="11" type="int64"/>
     <field name="fee" id="12" type="int64"/>
+    <field name="proceeds" id="13" type="int64" sinceVersion="3"/>
+    <field name="funding" id="14" type="int64" sinceVersion="3"/>
+    <field name="balance" id="15" type="int64" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="OrderCancelled" id="105">
     <field name="sequence" id="1" type="int64"/>
@@ -483,6 +516,34 @@
     <field name="quantity" id="5" type="int64"/>
     <field name="penalty" id="6" type="int64"/>
     <field name="insurancePaid" id="7" type="int64"/>
+    <field name="isCopy" id="8" type="Flag" sinceVersion="3"/>
+  </sbe:message>
+  <sbe:message name="BalanceChanged" id="112" sinceVersion="3">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="assetId" id="4" type="int16"/>
+    <field name="cause" id="5" type="ChangeCause"/>
+    <field name="isCopy" id="6" type="Flag"/>
+    <field name="amount" id="7" type="int64"/>
+    <field name="balance" id="8" type="int64"/>
+    <field name="reference" id="9" type="int64"/>
+  </sbe:message>
+  <sbe:message name="PositionChanged" id="113" sinceVersion="3">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="instrumentId" id="4" type="int16"/>
+    <field name="cause" id="5" type="ChangeCause"/>
+    <field name="change" id="6" type="int64"/>
+    <field name="size" id="7" type="int64"/>
+  </sbe:message>
+  <sbe:message name="StatementStart" id="114" sinceVersion="3">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="balances" id="4" type="int16"/>
+    <field name="positions" id="5" type="int16"/>
   </sbe:message>
 
   <!-- Market data. The number counts one instrument's messages from 1. -->
@@ -681,6 +742,11 @@
     <field name="minSequence" id="2" type="int64"/>
     <field name="sessionId" id="3" type="int32"/>
   </sbe:message>
+  <sbe:message name="TransferQuery" id="235" sinceVersion="3">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="reference" id="3" type="int64"/>
+  </sbe:message>
   <sbe:message name="QueryAnswered" id="240">
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
@@ -703,6 +769,7 @@
     <field name="maintenanceMargin" id="8" type="int64"/>
     <field name="free" id="9" type="int64"/>
     <field name="maxIcebergs" id="10" type="int32"/>
+    <field name="withdrawalsFrozen" id="11" type="Flag" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="BalanceReport" id="243">
     <field name="assetId" id="1" type="int16"/>
@@ -765,6 +832,7 @@
     <field name="highestSessionId" id="5" type="int32"/>
     <field name="openOrders" id="6" type="int32"/>
     <field name="capacity" id="7" type="int32"/>
+    <field name="withdrawalsFrozen" id="8" type="Flag" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="NodeReport" id="248">
     <field name="nodeId" id="1" type="int16"/>
@@ -776,5 +844,15 @@
   <sbe:message name="SessionReport" id="249">
     <field name="sessionId" id="1" type="int32"/>
     <field name="kind" id="2" type="SessionKind"/>
+  </sbe:message>
+  <sbe:message name="TransferReport" id="254" sinceVersion="3">
+    <field name="reference" id="1" type="int64"/>
+    <field name="kind" id="2" type="TransferKind"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="assetId" id="4" type="int16"/>
+    <field name="amount" id="5" type="int64"/>
+    <field name="sessionId" id="6" type="int32"/>
+    <field name="sequence" id="7" type="int64"/>
+    <field name="time" id="8" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>
