@@ -73,6 +73,9 @@ OrderFilled = message(104, "OrderFilled", RESPONSE + """orderRef executionId ins
 OrderCancelled = message(105, "OrderCancelled", RESPONSE + "orderRef quantity reason:B", reason=CANCEL)
 OrderReplaced = message(106, "OrderReplaced", RESPONSE + "orderRef price quantity openQuantity keptPlace:B")
 Done = message(108, "Done", RESPONSE)
+CAUSE = enumeration("Statement Deposit Withdrawal LiquidationPenalty InsurancePayment")
+BalanceChanged = message(112, "BalanceChanged", RESPONSE + "assetId:h cause:B isCopy:B amount balance reference", cause=CAUSE, isCopy=FLAG)
+StatementStart = message(114, "StatementStart", RESPONSE + "balances:h positions:h")
 
 FEED = "sequence time instrumentId:h number "
 BOOK = FEED + "orderId side:B price quantity levelQuantity "

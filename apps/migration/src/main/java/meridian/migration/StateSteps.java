@@ -1,5 +1,7 @@
 package meridian.migration;
 
+import java.util.List;
+
 /**
  * What has changed in the core's tables since format 6: one method for each change. A table or column that no step names is
  * carried over as it is, and one that the core has gained or lost without a step stops the migration, and {@code StateStepsTest}.
@@ -11,6 +13,22 @@ final class StateSteps {
         addTimelines(state);
         addStorage(state);
         addClearingSessions(state);
+        addTransferContents(state);
+        addFreezesAndOrdersOnly(state);
+    }
+
+    /** Format 6 kept only the reference. A kind of 0 says so, and such a reference stays used. */
+    private static void addTransferContents(Tables state) {
+        for (String column : List.of("kind", "accountId", "assetId", "sessionId", "amount", "sequence", "timeNanos")) {
+            state.get("transfer").addColumn(column);
+        }
+        state.add("similarTransfer", "digest", "reference");
+    }
+
+    private static void addFreezesAndOrdersOnly(Tables state) {
+        state.get("venue").addColumn("withdrawalsFrozen");
+        state.get("account").addColumn("withdrawalsFrozen");
+        state.get("session").addColumn("ordersOnly");
     }
 
     /** Without a row a Clearing session is a firm of its own, has no SenderCompID yet, and numbers its next report 1. */

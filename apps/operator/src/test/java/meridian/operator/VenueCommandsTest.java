@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import meridian.client.References;
 import meridian.client.query.QueryClient;
 import meridian.core.Core;
 import meridian.operator.cluster.Await;
@@ -75,9 +76,71 @@ class VenueCommandsTest {
         assertThat(refusal("withdraw 20 600 USD --reference 7")).contains("InsufficientFunds");
         succeed("withdraw 20 100 USD --reference 7");
         assertThat(refusal("withdraw 20 100 USD --reference 7")).contains("nothing was moved");
-        assertThat(refusal("fund-insurance 100 --reference 7")).contains("nothing was moved");
+        assertThat(refusal("fund-insurance 100 --reference 7"))
+                .contains(
+                        "has NOT been carried out",
+                        "a withdrawal of 100.000000 USD from account 20",
+                        "ReferenceConflict");
 
         assertThat(succeed("account --session 20")).contains("400.000000 USD");
+    }
+
+    @Test
+    void aReferenceCanBeLookedUpAndIsKnownWhenItIsRetyped() {
+        openTrader(30);
+        assertThat(refusal("reference wire-30")).contains("no transfer");
+        assertThat(succeed("deposit 30 2.500 USD --reference wire-30")).contains("Deposited 2.500000 USD");
+
+        String deposit = "a deposit of 2.500000 USD to account 30";
+        assertThat(succeed("reference wire-30")).contains(deposit);
+        assertThat(succeed("reference --number " + References.of("wire-30"))).contains(deposit);
+        assertThat(refusal("deposit 30 2.5 USD --reference WIRE30")).contains("looks like", deposit);
+        assertThat(Shell.run(
+                                "deposit",
+                                "30",
+                                "2.5",
+                                "USD",
+                                "--reference",
+                                "wire-30 ",
+                                "-c",
+                                cluster.directory().toString())
+                        .output())
+                .contains("end with a blank");
+        succeed("deposit 30 1 USD --reference " + "a".repeat(500));
+        assertThat(refusal("deposit 30 1 USD --reference " + "a".repeat(500))).contains("DuplicateReference");
+
+        assertThat(succeed("account --session 30")).contains("3.500000 USD");
+        assertThatThrownBy(() -> cluster.venue().as(30).query(client -> client.transfer(References.of("wire-30"))))
+                .hasMessageContaining("NotPermitted");
+    }
+
+    @Test
+    void theKillSwitchNamesTheCommandThatFreezesWithdrawals() {
+        openTrader(31);
+        succeed("deposit 31 10 USD --reference in-31");
+        assertThat(succeed("kill-switch 31")).contains("stops no withdrawal", "'meridian freeze 31'");
+        assertThat(refusal("freeze")).contains("--all");
+
+        for (String whose : List.of("31", "--all")) {
+            succeed("freeze " + whose);
+            assertThat(succeed("account --session 31")).contains("WITHDRAWALS FROZEN");
+            assertThat(refusal("withdraw 31 1 USD --reference out" + whose)).contains("frozen");
+            succeed("freeze --release " + whose);
+            succeed("withdraw 31 1 USD --reference out" + whose);
+        }
+    }
+
+    @Test
+    void theFeeBalanceThatIsShownCanBeWithdrawnToTheAtom() {
+        succeed("list-asset EUR 6");
+        succeed("list-instrument ETH-EUR --base ETH --quote EUR --price 1000 --tick 1 --lot 1 --min-notional 1");
+        succeed("deposit 12 2000 EUR --reference euros");
+        succeed("order sell 1 ETH-EUR 1000");
+        succeed("order buy 1 ETH-EUR --session 12");
+
+        assertThat(succeed("treasury")).containsPattern("Fees +0.600000 EUR").contains("Insurance fund");
+        succeed("withdraw 0 0.6 EUR --reference fees");
+        assertThat(succeed("treasury")).containsPattern("Fees +0.000000 EUR");
     }
 
     @Test

@@ -15,6 +15,7 @@ import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
+import meridian.protocol.sbe.FreezeWithdrawalsEncoder;
 import meridian.protocol.sbe.FundInsuranceEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -78,6 +79,25 @@ public abstract class OperatorRequests {
             int burst,
             byte[] credential,
             int firmBps) {
+        return openSession(
+                sessionId, kind, accountId, cancelOnDisconnect, ordersPerSecond, burst, credential, firmBps, false);
+    }
+
+    /**
+     * Opens a session with all of its terms.
+     *
+     * @param ordersOnly it hears of its own orders and nothing about its account, so it is not one of the 64 that may
+     */
+    public CompletableFuture<Response.Done> openSession(
+            int sessionId,
+            SessionKind kind,
+            int accountId,
+            boolean cancelOnDisconnect,
+            int ordersPerSecond,
+            int burst,
+            byte[] credential,
+            int firmBps,
+            boolean ordersOnly) {
         return call(buffer -> new OpenSessionEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .sessionId(sessionId)
@@ -87,6 +107,7 @@ public abstract class OperatorRequests {
                 .ordersPerSecond(ordersPerSecond)
                 .burst(burst)
                 .firmBps((short) Math.max(-1, Math.min(Short.MAX_VALUE, firmBps)))
+                .ordersOnly(flag(ordersOnly))
                 .putCredential(checked(credential), 0, Credential.LENGTH));
     }
 
@@ -107,37 +128,83 @@ public abstract class OperatorRequests {
     }
 
     /**
-     * @param reference positive, and the transfer's own: see {@link References}. A transfer that repeats the reference of one
-     *     that was carried out is rejected with {@code DuplicateReference}, so it is safe to send again when in doubt
+     * It is safe to send again when in doubt. Of its rejections only {@code DuplicateReference} says that this very transfer has been carried out.
+     *
+     * @param reference the transfer's own, such as the bank's: see {@link References}
      */
+    public CompletableFuture<Response.Done> deposit(int accountId, int assetId, long amount, String reference) {
+        return deposit(accountId, assetId, amount, ReferenceFields.of(reference));
+    }
+
+    /** The same under a positive number, which the venue cannot check for a slip of the hand. */
     public CompletableFuture<Response.Done> deposit(int accountId, int assetId, long amount, long reference) {
-        return call(buffer -> new DepositEncoder()
+        return deposit(accountId, assetId, amount, ReferenceFields.of(reference));
+    }
+
+    private CompletableFuture<Response.Done> deposit(
+            int accountId, int assetId, long amount, ReferenceFields reference) {
+        return call(buffer -> reference.leaveOutEmptyText(new DepositEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .assetId(int16(assetId))
                 .amount(amount)
-                .reference(reference));
+                .reference(reference.number())
+                .referenceText(reference.text())));
     }
 
     /**
+     * Debits an account, with a reference as for {@link #deposit(int, int, long, String)}.
+     *
      * @param accountId 0 for the venue's fees
-     * @param reference as for {@link #deposit}
      */
+    public CompletableFuture<Response.Done> withdraw(int accountId, int assetId, long amount, String reference) {
+        return withdraw(accountId, assetId, amount, ReferenceFields.of(reference));
+    }
+
+    /** The same under a positive number. */
     public CompletableFuture<Response.Done> withdraw(int accountId, int assetId, long amount, long reference) {
-        return call(buffer -> new WithdrawEncoder()
+        return withdraw(accountId, assetId, amount, ReferenceFields.of(reference));
+    }
+
+    private CompletableFuture<Response.Done> withdraw(
+            int accountId, int assetId, long amount, ReferenceFields reference) {
+        return call(buffer -> reference.leaveOutEmptyText(new WithdrawEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .assetId(int16(assetId))
                 .amount(amount)
-                .reference(reference));
+                .reference(reference.number())
+                .referenceText(reference.text())));
     }
 
-    /** @param reference as for {@link #deposit} */
+    /** Adds to the insurance fund, with a reference as for {@link #deposit(int, int, long, String)}. */
+    public CompletableFuture<Response.Done> fundInsurance(long amount, String reference) {
+        return fundInsurance(amount, ReferenceFields.of(reference));
+    }
+
+    /** The same under a positive number. */
     public CompletableFuture<Response.Done> fundInsurance(long amount, long reference) {
-        return call(buffer -> new FundInsuranceEncoder()
+        return fundInsurance(amount, ReferenceFields.of(reference));
+    }
+
+    private CompletableFuture<Response.Done> fundInsurance(long amount, ReferenceFields reference) {
+        return call(buffer -> reference.leaveOutEmptyText(new FundInsuranceEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .amount(amount)
-                .reference(reference));
+                .reference(reference.number())
+                .referenceText(reference.text())));
+    }
+
+    /**
+     * Has withdrawals rejected, or allows them again. Trading and deposits go on.
+     *
+     * @param accountId 0 for the whole venue, whose freeze is apart from those of accounts
+     */
+    public CompletableFuture<Response.Done> freezeWithdrawals(int accountId, boolean frozen) {
+        return call(buffer -> new FreezeWithdrawalsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .frozen(flag(frozen)));
     }
 
     /** Sets how many orders may be open on the whole venue. It cancels none. */

@@ -1,6 +1,7 @@
 package meridian.client;
 
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
@@ -48,6 +49,10 @@ public sealed interface Response {
         }
     }
 
+    /**
+     * The balance in the quote asset has changed by {@code proceeds - funding - fee}, to {@code balance}. In a fill from before a migration
+     * from data format 6, proceeds, funding and balance are {@code Long.MIN_VALUE}.
+     */
     record OrderFilled(
             Header header,
             long orderRef,
@@ -58,7 +63,10 @@ public sealed interface Response {
             long price,
             long quantity,
             long openQuantity,
-            long fee)
+            long fee,
+            long proceeds,
+            long funding,
+            long balance)
             implements Response {}
 
     record OrderCancelled(Header header, long orderRef, long quantity, CancelReason reason) implements Response {}
@@ -71,8 +79,26 @@ public sealed interface Response {
 
     record Done(Header header) implements Response {}
 
-    record Liquidated(Header header, int instrumentId, long quantity, long penalty, long insurancePaid)
+    /** Its penalty and payment have each come as a {@link BalanceChanged} too. */
+    record Liquidated(Header header, int instrumentId, long quantity, long penalty, long insurancePaid, boolean isCopy)
             implements Response {}
+
+    /**
+     * Any change of a balance that is not a fill's.
+     *
+     * @param isCopy another session of the account has had the same, so leave this one out of a sum over sessions
+     * @param reference a transfer's, or 0
+     */
+    record BalanceChanged(
+            Header header, int assetId, ChangeCause cause, boolean isCopy, long amount, long balance, long reference)
+            implements Response {}
+
+    /** Sums up fills of the venue's making that went to the account's main session, or is part of a statement. */
+    record PositionChanged(Header header, int instrumentId, ChangeCause cause, long change, long size)
+            implements Response {}
+
+    /** So many {@link BalanceChanged} and {@link PositionChanged} follow. The account has nothing else. */
+    record StatementStart(Header header, int balances, int positions) implements Response {}
 
     /** From a schema newer than this library's. */
     record Unknown(Header header, int templateId) implements Response {}

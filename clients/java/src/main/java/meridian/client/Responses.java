@@ -1,6 +1,7 @@
 package meridian.client;
 
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LiquidatedDecoder;
@@ -12,7 +13,9 @@ import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.PositionChangedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.StatementStartDecoder;
 import org.agrona.DirectBuffer;
 
 /** Turns the bytes of a response into a {@link Response}. */
@@ -56,7 +59,10 @@ public final class Responses {
                         fields.price(),
                         fields.quantity(),
                         fields.openQuantity(),
-                        fields.fee());
+                        fields.fee(),
+                        fields.proceeds(),
+                        fields.funding(),
+                        fields.balance());
             }
             case OrderCancelledDecoder.TEMPLATE_ID -> {
                 var fields = new OrderCancelledDecoder().wrapAndApplyHeader(message, offset, sbe);
@@ -79,7 +85,32 @@ public final class Responses {
             case LiquidatedDecoder.TEMPLATE_ID -> {
                 var fields = new LiquidatedDecoder().wrapAndApplyHeader(message, offset, sbe);
                 yield new Response.Liquidated(
-                        header, fields.instrumentId(), fields.quantity(), fields.penalty(), fields.insurancePaid());
+                        header,
+                        fields.instrumentId(),
+                        fields.quantity(),
+                        fields.penalty(),
+                        fields.insurancePaid(),
+                        fields.isCopy() == Flag.Yes);
+            }
+            case BalanceChangedDecoder.TEMPLATE_ID -> {
+                var fields = new BalanceChangedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.BalanceChanged(
+                        header,
+                        fields.assetId(),
+                        fields.cause(),
+                        fields.isCopy() == Flag.Yes,
+                        fields.amount(),
+                        fields.balance(),
+                        fields.reference());
+            }
+            case PositionChangedDecoder.TEMPLATE_ID -> {
+                var fields = new PositionChangedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.PositionChanged(
+                        header, fields.instrumentId(), fields.cause(), fields.change(), fields.size());
+            }
+            case StatementStartDecoder.TEMPLATE_ID -> {
+                var fields = new StatementStartDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.StatementStart(header, fields.balances(), fields.positions());
             }
             case DoneDecoder.TEMPLATE_ID -> new Response.Done(header);
             default -> new Response.Unknown(header, sbe.templateId());

@@ -20,6 +20,16 @@ class ReferencesTest {
         assertThat(References.of("-1")).isPositive();
     }
 
+    @Test
+    void aBlankAtEitherEndIsRefusedAndNotTrimmed() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> References.of("77 "))
+                .withMessageContaining("blank");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> References.of(" WIRE 77"))
+                .withMessageContaining("blank");
+    }
+
     /** As from a script's unset variable. */
     @Test
     void blankTextIsRefused() {

@@ -216,6 +216,7 @@ public final class Core extends ExchangeView implements RecordHandler {
     private static Core restored(State state, long chainValue, OutputHandler handler) {
         Core core = new Core(state, chainValue, handler);
         core.trading.margin().refreshAll();
+        state.listeners.linkAll();
         core.recentStarts().findHolders();
         core.recentStarts().onTimePassed(Long.MAX_VALUE, core.timeNanos());
         return core;

@@ -30,10 +30,12 @@ import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
@@ -65,7 +67,7 @@ final class Requests {
         RejectReason on(long clientOrderId);
     }
 
-    private final Template[] templates = new Template[IndexPriceDecoder.TEMPLATE_ID + 1];
+    private final Template[] templates = new Template[LoginDecoder.TEMPLATE_ID];
     private final Input input;
     private final Venue venue;
     private final SweepQuotas sweepQuotas;
@@ -74,6 +76,7 @@ final class Requests {
 
     private final Session session;
     private final Responses responses;
+    private final Treasury treasury;
     private final RuleSwitch ruleSwitch;
     private final ActivateDecoder activate;
     private final OrderRequest newOrder;
@@ -88,6 +91,7 @@ final class Requests {
         this.ticket = new Ticket(state);
         this.session = ticket.session;
         this.responses = responses;
+        this.treasury = admin.treasury();
         this.ruleSwitch = admin.ruleSwitch();
         this.activate = input.bind(new ActivateDecoder()::wrap);
         this.newOrder = input.bindRequest(OrderRequest::new);
@@ -95,7 +99,7 @@ final class Requests {
         routeMarkets(admin.markets());
         routeMembers(admin.members());
         routeFirms(admin.firms());
-        routeTreasury(admin.treasury());
+        routeTreasury();
         routeControl(admin.control());
         routeExtended(
                 IndexPriceDecoder.TEMPLATE_ID,
@@ -114,7 +118,11 @@ final class Requests {
         long clientOrderId = session.nextClientOrderId();
         RejectReason refusal = admit(clientOrderId);
         if (refusal != null) {
-            long detail = refusal == RejectReason.ReplicaLacksRules ? ruleSwitch.lackingNode(activate) : 0;
+            long detail = switch (refusal) {
+                case ReplicaLacksRules -> ruleSwitch.lackingNode(activate);
+                case SimilarReference -> treasury.similarReference();
+                default -> 0;
+            };
             responses.rejected(session, clientOrderId, refusal, detail);
         }
         session.countRequest();
@@ -253,11 +261,12 @@ final class Requests {
                 OpenAccountDecoder.BLOCK_LENGTH,
                 new OpenAccountDecoder()::wrap,
                 members::onOpenAccount);
-        operator(
+        routeExtended(
                 OpenSessionDecoder.TEMPLATE_ID,
+                OpenSessionDecoder.ordersOnlyEncodingOffset(),
                 OpenSessionDecoder.BLOCK_LENGTH,
-                new OpenSessionDecoder()::wrap,
-                members::onOpenSession);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new OpenSessionDecoder()::wrap), members::onOpenSession));
         ChangeCredentialDecoder change = input.bind(new ChangeCredentialDecoder()::wrap);
         route(
                 ChangeCredentialDecoder.TEMPLATE_ID,
@@ -277,22 +286,34 @@ final class Requests {
                 members::onBlockAccount);
     }
 
-    private void routeTreasury(Treasury treasury) {
-        operator(
+    private void routeTreasury() {
+        routeExtended(
                 DepositDecoder.TEMPLATE_ID,
+                DepositDecoder.referenceTextEncodingOffset(),
                 DepositDecoder.BLOCK_LENGTH,
-                new DepositDecoder()::wrap,
-                treasury::onDeposit);
-        operator(
+                bit(SessionKind.Operator),
+                withDone(input.bind(new DepositDecoder()::wrap), request -> treasury.onDeposit(session.id(), request)));
+        routeExtended(
                 WithdrawDecoder.TEMPLATE_ID,
+                WithdrawDecoder.referenceTextEncodingOffset(),
                 WithdrawDecoder.BLOCK_LENGTH,
-                new WithdrawDecoder()::wrap,
-                treasury::onWithdraw);
-        operator(
+                bit(SessionKind.Operator),
+                withDone(
+                        input.bind(new WithdrawDecoder()::wrap),
+                        request -> treasury.onWithdraw(session.id(), request)));
+        routeExtended(
                 FundInsuranceDecoder.TEMPLATE_ID,
+                FundInsuranceDecoder.referenceTextEncodingOffset(),
                 FundInsuranceDecoder.BLOCK_LENGTH,
-                new FundInsuranceDecoder()::wrap,
-                treasury::onFundInsurance);
+                bit(SessionKind.Operator),
+                withDone(
+                        input.bind(new FundInsuranceDecoder()::wrap),
+                        request -> treasury.onFundInsurance(session.id(), request)));
+        operator(
+                FreezeWithdrawalsDecoder.TEMPLATE_ID,
+                FreezeWithdrawalsDecoder.BLOCK_LENGTH,
+                new FreezeWithdrawalsDecoder()::wrap,
+                treasury::onFreezeWithdrawals);
     }
 
     private void routeControl(Control control) {

@@ -76,6 +76,7 @@ class WorkedExamplesTest {
         alice.hears(
                 "filled #0: 2 at 45900 as Liquidation, 8 open, fee 0",
                 "filled #0: 2 at 45800 as Liquidation, 6 open, fee 0",
+                "LiquidationPenalty: -1834 of asset 1, balance 41566, copy No",
                 "liquidated 4: penalty 1834, insurance paid 0");
         assertThat(alice.margin()).isEqualTo(new MarginView(17_566, 27_600, 13_800, -10_034, 276_000));
         assertThat(exchange.core.insuranceFund()).isEqualTo(1_834);
@@ -95,6 +96,7 @@ class WorkedExamplesTest {
         alice.hears(
                 "filled #0: 4 at 42700 as Liquidation, 6 open, fee 0",
                 "filled #0: 6 at 43000 as Deleveraging, 0 open, fee 0",
+                "InsurancePayment: 11200 of asset 1, balance 0, copy No",
                 "liquidated 10: penalty 0, insurance paid 11200");
         assertThat(bob.margin().equity()).isEqualTo(1_070_000);
         assertThat(exchange.core.insuranceFund()).isEqualTo(38_800);
@@ -112,6 +114,7 @@ class WorkedExamplesTest {
 
         alice.hears(
                 "filled #0: 10 at 43570 as Deleveraging, 0 open, fee 0",
+                "InsurancePayment: 4300 of asset 1, balance 0, copy No",
                 "liquidated 10: penalty 0, insurance paid 4300");
         bob.has(DOLLARS, 1_064_300, 0);
         assertThat(exchange.core.insuranceFund()).isZero();

@@ -66,7 +66,10 @@ public record Catalogue(ReferenceData reference) {
 
     /** For example "12.500000 USD". */
     public String money(int assetId, long atoms) {
-        Asset asset = reference.asset(assetId).orElseThrow();
+        return money(reference.asset(assetId).orElseThrow(), atoms);
+    }
+
+    public static String money(Asset asset, long atoms) {
         return Decimals.format(atoms, asset.decimals()) + " " + asset.symbol();
     }
 

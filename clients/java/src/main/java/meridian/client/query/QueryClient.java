@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import meridian.client.connection.ConnectionListener;
 import meridian.client.connection.SoupReplicaConnection;
@@ -19,6 +20,8 @@ import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SessionQueryEncoder;
 import meridian.protocol.sbe.SessionReportDecoder;
+import meridian.protocol.sbe.TransferQueryEncoder;
+import meridian.protocol.sbe.TransferReportDecoder;
 import meridian.protocol.sbe.VenueQueryEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -117,6 +120,21 @@ public final class QueryClient extends SoupReplicaConnection {
                         .sessionId(sessionId))
                 .only(new SessionReportDecoder())
                 .kind();
+    }
+
+    /**
+     * What a reference did, for operators only. An answer can be 2 s old, so call {@link #atLeast} first to be sure that it is unused.
+     *
+     * @param reference from {@link meridian.client.References#of}, if it was a text
+     */
+    public Optional<Transfer> transfer(long reference) {
+        return ask(() -> request(new TransferQueryEncoder())
+                        .queryId(queryId)
+                        .minSequence(minSequence)
+                        .reference(reference))
+                .all(new TransferReportDecoder(), Transfer::of)
+                .stream()
+                .findFirst();
     }
 
     @Override

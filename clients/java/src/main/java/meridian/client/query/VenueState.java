@@ -1,12 +1,15 @@
 package meridian.client.query;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import meridian.protocol.sbe.BalanceReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.NodeReportDecoder;
 import meridian.protocol.sbe.VenueReportDecoder;
 
-/** What only operators may ask, just after the record with this sequence number. */
+/** What only operators may ask, just after the record with this sequence number. Its fees are in atoms by asset ID, for each asset that has any. */
 public record VenueState(
         long sequence,
         long timeNanos,
@@ -17,6 +20,8 @@ public record VenueState(
         int highestSessionId,
         int openOrders,
         int capacity,
+        boolean withdrawalsFrozen,
+        Map<Integer, Long> fees,
         List<NodeState> nodes) {
     public record NodeState(int id, boolean live, int oldestRules, int newestRules, long lastAliveNanos) {
         static NodeState of(NodeReportDecoder node) {
@@ -32,6 +37,9 @@ public record VenueState(
                 .filter(nodeId -> nodeId != 0)
                 .boxed()
                 .toList();
+        Map<Integer, Long> fees =
+                replies.all(new BalanceReportDecoder(), fee -> Map.entry((int) fee.assetId(), fee.balance())).stream()
+                        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
         return new VenueState(
                 replies.sequence(),
                 replies.timeNanos(),
@@ -42,6 +50,8 @@ public record VenueState(
                 venue.highestSessionId(),
                 venue.openOrders(),
                 venue.capacity(),
+                venue.withdrawalsFrozen() == Flag.Yes,
+                fees,
                 replies.all(new NodeReportDecoder(), NodeState::of));
     }
 }

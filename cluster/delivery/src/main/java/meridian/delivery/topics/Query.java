@@ -9,28 +9,28 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A client's query, with the login that it is made under, so that both are judged at the same record. The answer is the
  * packets for the client, or nothing if the login no longer holds.
  *
- * @param subjectId the account or session that is asked about; 0 for the others
+ * @param subjectId the account, session or reference that is asked about; 0 for the others
  * @param ofOperator the front end's word, which decides only where the query waits
  */
-public record Query(int templateId, long queryId, int subjectId, boolean ofOperator, LoginClaim claim) {
+public record Query(int templateId, long queryId, long subjectId, boolean ofOperator, LoginClaim claim) {
     public static final int TOPIC = Question.FIRST_OWN_TOPIC;
 
-    private static final int SUBJECT_ID = 4;
+    private static final int OF_OPERATOR = 4;
     private static final int QUERY_ID = 8;
-    private static final int OF_OPERATOR = 16;
-    private static final int CLAIM = 20;
+    private static final int SUBJECT_ID = 16;
+    private static final int CLAIM = 24;
 
     public static Query decode(DirectBuffer body) {
         LoginClaim claim = LoginClaim.decode(new UnsafeBuffer(body, CLAIM, body.capacity() - CLAIM));
         return new Query(
-                body.getInt(0), body.getLong(QUERY_ID), body.getInt(SUBJECT_ID), body.getInt(OF_OPERATOR) != 0, claim);
+                body.getInt(0), body.getLong(QUERY_ID), body.getLong(SUBJECT_ID), body.getInt(OF_OPERATOR) != 0, claim);
     }
 
     public DirectBuffer encode() {
         DirectBuffer login = claim.encode();
         UnsafeBuffer body = new UnsafeBuffer(new byte[CLAIM + login.capacity()]);
         body.putInt(0, templateId);
-        body.putInt(SUBJECT_ID, subjectId);
+        body.putLong(SUBJECT_ID, subjectId);
         body.putLong(QUERY_ID, queryId);
         body.putInt(OF_OPERATOR, ofOperator ? 1 : 0);
         body.putBytes(CLAIM, login, 0, login.capacity());

@@ -15,12 +15,13 @@ public record Administration(
         RuleSwitch ruleSwitch) {
     public static Administration of(State state, Margin margin, Trading trading, Output output) {
         ClearingFirms firms = new ClearingFirms(state, output.clearing());
-        Members members = new Members(state, firms, trading.massCancels(), output.responses());
+        Members members =
+                new Members(state, firms, trading.massCancels(), trading.accountUpdates(), output.responses());
         return new Administration(
                 new Markets(state, output.feed()),
                 members,
                 firms,
-                new Treasury(state, margin),
+                new Treasury(state, margin, trading.accountUpdates()),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()));
     }

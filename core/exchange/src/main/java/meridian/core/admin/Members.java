@@ -6,10 +6,12 @@ import meridian.core.state.Account;
 import meridian.core.state.Accounts;
 import meridian.core.state.FeedPrices;
 import meridian.core.state.Footprint;
+import meridian.core.state.Listeners;
 import meridian.core.state.Logins;
 import meridian.core.state.Session;
 import meridian.core.state.Sessions;
 import meridian.core.state.State;
+import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.MassCancels;
 import meridian.core.wire.Input;
 import meridian.core.wire.Responses;
@@ -43,10 +45,12 @@ public final class Members {
     private final Session session;
     private final ClearingFirms firms;
     private final MassCancels cancels;
+    private final Listeners listeners;
+    private final AccountUpdates updates;
     private final Responses responses;
     private final byte[] credential = new byte[Credential.LENGTH];
 
-    public Members(State state, ClearingFirms firms, MassCancels cancels, Responses responses) {
+    public Members(State state, ClearingFirms firms, MassCancels cancels, AccountUpdates updates, Responses responses) {
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
@@ -56,6 +60,8 @@ public final class Members {
         this.session = new Session(sessions);
         this.firms = firms;
         this.cancels = cancels;
+        this.listeners = state.listeners;
+        this.updates = updates;
         this.responses = responses;
     }
 
@@ -88,6 +94,7 @@ public final class Members {
                 && Input.isValid(request.kind(), SessionKind.SBE_UNKNOWN)
                 && Input.isValid(request.cancelOnDisconnect(), Flag.SBE_UNKNOWN)
                 && within(request.ordersPerSecond(), 0, Sessions.MAX_ORDERS_PER_SECOND)
+                && Input.isValid(request.ordersOnly(), Flag.SBE_UNKNOWN)
                 && request.burst() >= 1
                 && within(request.firmBps(), 0, MAX_FIRM_BPS);
         if (!valid) {
@@ -100,6 +107,13 @@ public final class Members {
         int accountId = trader ? request.accountId() : 0;
         if (trader && !account.find(accountId)) {
             return RejectReason.UnknownAccount;
+        }
+        boolean ordersOnly = request.ordersOnly() == Flag.Yes;
+        if (ordersOnly && (!trader || account.firstSession() == 0)) {
+            return RejectReason.InvalidField;
+        }
+        if (trader && !ordersOnly && listeners.isFull(account)) {
+            return RejectReason.TooManySessions;
         }
         if (!footprint.fitsSession(sessionId)) {
             return RejectReason.VenueFull;
@@ -115,12 +129,17 @@ public final class Members {
                 request.ordersPerSecond(),
                 request.burst());
         session.setFirmBps(request.firmBps());
+        session.setOrdersOnly(ordersOnly);
         request.getCredential(credential, 0, credential.length);
         logins.setCredential(sessionId, credential);
         if (trader) {
             logins.addToAccount(account.firstSession(), sessionId);
         }
         firms.onSessionOpened(sessionId);
+        if (session.listens()) {
+            listeners.link(accountId);
+            updates.statement(account, session, true);
+        }
         return null;
     }
 
@@ -151,7 +170,18 @@ public final class Members {
         if (!Input.isValid(request.disabled(), Flag.SBE_UNKNOWN) || session.id() == sender.id()) {
             return RejectReason.InvalidField;
         }
+        boolean mayListen = !session.isOrdersOnly() && account.find(session.account());
+        boolean listensAgain = mayListen && session.isDisabled() && request.disabled() == Flag.No;
+        if (listensAgain && listeners.isFull(account)) {
+            return RejectReason.TooManySessions;
+        }
         session.setDisabled(request.disabled() == Flag.Yes);
+        if (mayListen) {
+            listeners.link(account.id());
+        }
+        if (listensAgain) {
+            updates.statement(account, session, false);
+        }
         logins.noteAccessChange();
         responses.done(sender, clientOrderId);
         if (session.isDisabled()) {

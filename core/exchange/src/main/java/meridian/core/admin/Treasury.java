@@ -1,61 +1,144 @@
 package meridian.core.admin;
 
-import java.util.function.Supplier;
+import java.nio.charset.StandardCharsets;
+import meridian.core.state.Account;
 import meridian.core.state.Assets;
 import meridian.core.state.State;
+import meridian.core.state.Transfer;
+import meridian.core.state.Transfers;
+import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.Cover;
 import meridian.core.trading.Margin;
+import meridian.core.wire.Input;
+import meridian.protocol.ReferenceText;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TransferKind;
 import meridian.protocol.sbe.WithdrawDecoder;
 
 /** Money entering and leaving the venue. Each request returns null if it was carried out. */
 public final class Treasury {
     private static final long MAX_SUPPLY = 1_000_000_000_000_000_000L;
     private static final int FEE_ACCOUNT = 0;
+    private static final int WHOLE_VENUE = 0;
 
     private final State state;
     private final Margin margin;
     private final Cover cover;
+    private final AccountUpdates updates;
+    private final Account owner;
+    /** Of the request in hand. */
+    private final byte[] paddedText = new byte[DepositDecoder.referenceTextLength()];
 
-    public Treasury(State state, Margin margin) {
+    private long similarReference;
+
+    public Treasury(State state, Margin margin, AccountUpdates updates) {
         this.state = state;
         this.margin = margin;
         this.cover = new Cover(state, margin);
+        this.updates = updates;
+        this.owner = new Account(state.accounts);
     }
 
-    public RejectReason onDeposit(DepositDecoder request) {
-        return once(request.reference(), () -> deposit(request.accountId(), request.assetId(), request.amount()));
+    public RejectReason onDeposit(int sender, DepositDecoder request) {
+        request.getReferenceText(paddedText, 0);
+        Transfer deposit = new Transfer(TransferKind.Deposit, request.accountId(), request.assetId(), request.amount());
+        return once(sender, deposit, request.reference());
     }
 
-    public RejectReason onFundInsurance(FundInsuranceDecoder request) {
-        return once(request.reference(), () -> fundInsurance(request.amount()));
+    public RejectReason onFundInsurance(int sender, FundInsuranceDecoder request) {
+        request.getReferenceText(paddedText, 0);
+        Transfer payment = new Transfer(TransferKind.FundInsurance, 0, Assets.MARGIN_ASSET, request.amount());
+        return once(sender, payment, request.reference());
     }
 
-    public RejectReason onWithdraw(WithdrawDecoder request) {
-        return once(request.reference(), () -> withdraw(request.accountId(), request.assetId(), request.amount()));
+    public RejectReason onWithdraw(int sender, WithdrawDecoder request) {
+        request.getReferenceText(paddedText, 0);
+        Transfer withdrawal =
+                new Transfer(TransferKind.Withdrawal, request.accountId(), request.assetId(), request.amount());
+        return once(sender, withdrawal, request.reference());
+    }
+
+    public RejectReason onFreezeWithdrawals(FreezeWithdrawalsDecoder request) {
+        if (request.accountId() != WHOLE_VENUE && !owner.find(request.accountId())) {
+            return RejectReason.UnknownAccount;
+        }
+        if (!Input.isValid(request.frozen(), Flag.SBE_UNKNOWN)) {
+            return RejectReason.InvalidField;
+        }
+        if (request.accountId() == WHOLE_VENUE) {
+            state.venue.setWithdrawalsFrozen(request.frozen() == Flag.Yes);
+        } else {
+            owner.setWithdrawalsFrozen(request.frozen() == Flag.Yes);
+        }
+        return null;
     }
 
     /** A transfer that is refused does not use up its reference. */
-    private RejectReason once(long reference, Supplier<RejectReason> transfer) {
-        if (reference <= 0) {
+    private RejectReason once(int sender, Transfer transfer, long number) {
+        String text = text();
+        boolean hasText = !text.isEmpty();
+        if (hasText ? number != 0 || ReferenceText.flaw(text) != null : number <= 0) {
             return RejectReason.InvalidField;
         }
-        if (state.transfers.remembers(reference)) {
-            return RejectReason.DuplicateReference;
+        long reference = hasText ? ReferenceText.number(text) : number;
+        Transfers.Entry earlier = state.transfers.find(reference);
+        if (earlier != null) {
+            return whyUsed(earlier.transfer(), transfer);
         }
-        RejectReason refusal = state.footprint.fitsTransfer() ? transfer.get() : RejectReason.VenueFull;
-        if (refusal == null) {
-            state.transfers.remember(reference);
+        similarReference = hasText ? state.similarTransfers.find(transfer, text) : 0;
+        if (similarReference != 0) {
+            return RejectReason.SimilarReference;
         }
-        return refusal;
+        RejectReason refusal =
+                state.footprint.fitsTransfer(hasText) ? carryOut(transfer, reference) : RejectReason.VenueFull;
+        if (refusal != null) {
+            return refusal;
+        }
+        state.transfers.remember(
+                reference, new Transfers.Entry(transfer, sender, state.venue.sequence(), state.venue.nowNanos()));
+        if (hasText) {
+            state.similarTransfers.remember(transfer, text, reference);
+        }
+        return null;
     }
 
-    private RejectReason deposit(int account, int asset, long amount) {
-        RejectReason refusal = state.accounts.exists(account) ? takeIn(asset, amount) : RejectReason.UnknownAccount;
+    /** The earlier reference, for a transfer that has just been refused as too like it. */
+    public long similarReference() {
+        return similarReference;
+    }
+
+    private String text() {
+        int length = paddedText.length;
+        while (length > 0 && paddedText[length - 1] == 0) {
+            length--;
+        }
+        return new String(paddedText, 0, length, StandardCharsets.ISO_8859_1);
+    }
+
+    private static RejectReason whyUsed(Transfer earlier, Transfer transfer) {
+        if (earlier.kind() == TransferKind.Unknown) {
+            return RejectReason.ReferenceContentsUnknown;
+        }
+        return earlier.equals(transfer) ? RejectReason.DuplicateReference : RejectReason.ReferenceConflict;
+    }
+
+    private RejectReason carryOut(Transfer transfer, long reference) {
+        return switch (transfer.kind()) {
+            case Deposit -> deposit(transfer.accountId(), transfer.assetId(), transfer.amount(), reference);
+            case Withdrawal -> withdraw(transfer.accountId(), transfer.assetId(), transfer.amount(), reference);
+            default -> fundInsurance(transfer.amount());
+        };
+    }
+
+    private RejectReason deposit(int account, int asset, long amount, long reference) {
+        RejectReason refusal = owner.find(account) ? takeIn(asset, amount) : RejectReason.UnknownAccount;
         if (refusal == null) {
-            state.balances.credit(account, asset, amount);
+            updates.credit(owner, asset, amount, ChangeCause.Deposit, reference);
         }
         return refusal;
     }
@@ -68,12 +151,14 @@ public final class Treasury {
         return refusal;
     }
 
-    private RejectReason withdraw(int account, int asset, long amount) {
+    private RejectReason withdraw(int account, int asset, long amount, long reference) {
         boolean fees = account == FEE_ACCOUNT;
-        RejectReason refusal =
-                fees || state.accounts.exists(account) ? checkAmount(asset, amount) : RejectReason.UnknownAccount;
+        RejectReason refusal = fees || owner.find(account) ? checkAmount(asset, amount) : RejectReason.UnknownAccount;
         if (refusal != null) {
             return refusal;
+        }
+        if (state.venue.areWithdrawalsFrozen() || (!fees && owner.areWithdrawalsFrozen())) {
+            return RejectReason.WithdrawalsFrozen;
         }
         if (!fees && asset == Assets.MARGIN_ASSET && margin.isUnpriced(account)) {
             return RejectReason.StaleIndex;
@@ -87,7 +172,7 @@ public final class Treasury {
         if (fees) {
             state.assets.addFees(asset, -amount);
         } else {
-            state.balances.credit(account, asset, -amount);
+            updates.credit(owner, asset, -amount, ChangeCause.Withdrawal, reference);
         }
         state.assets.addSupply(asset, -amount);
         return null;

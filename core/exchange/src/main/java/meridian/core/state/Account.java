@@ -20,6 +20,7 @@ public final class Account extends Cursor {
     private static final Column STALLS = LAYOUT.unsigned("stalls", 3);
     private static final Column LIQUIDATIONS = LAYOUT.unsigned("liquidationCount", Integer.SIZE);
     private static final Column MAX_ICEBERGS = LAYOUT.unsigned("maxIcebergs", ICEBERG_BITS);
+    private static final Column WITHDRAWALS_FROZEN = LAYOUT.unsigned("withdrawalsFrozen", Layout.FLAG_BITS);
     private static final Column ICEBERGS = LAYOUT.derived("icebergs", ICEBERG_BITS);
     private static final Column OPEN_ORDERS = LAYOUT.derived("openOrders", Layout.ID_BITS);
     private static final Column LAP = LAYOUT.derived("lap", 39);
@@ -80,6 +81,14 @@ public final class Account extends Cursor {
 
     public void setBlocked(boolean blocked) {
         set(BLOCKED, blocked);
+    }
+
+    public boolean areWithdrawalsFrozen() {
+        return is(WITHDRAWALS_FROZEN);
+    }
+
+    public void setWithdrawalsFrozen(boolean frozen) {
+        set(WITHDRAWALS_FROZEN, frozen);
     }
 
     public int maxOpenOrders() {

@@ -13,7 +13,9 @@ public final class Footprint extends DenseTable {
     private static final long ORDER_BYTES = 650;
 
     private static final long HOLDING_BYTES = 64;
-    private static final long TRANSFER_BYTES = 64;
+    /** And as much again for one that has a text. */
+    private static final long TRANSFER_BYTES = 96;
+
     private static final long BALANCE_BYTES = 32;
     private static final long ACCOUNT_ID_BYTES = 128;
     private static final long SESSION_ID_BYTES = 192;
@@ -70,8 +72,8 @@ public final class Footprint extends DenseTable {
         raise(MOST_HOLDINGS, state.positions.count());
     }
 
-    public boolean fitsTransfer() {
-        return bytes() + TRANSFER_BYTES <= room();
+    public boolean fitsTransfer(boolean hasText) {
+        return bytes() + TRANSFER_BYTES * (hasText ? 2 : 1) <= room();
     }
 
     public boolean fitsCapacity(int orders) {
@@ -122,7 +124,7 @@ public final class Footprint extends DenseTable {
         long slabs = OTHER_SLABS + assets + get(ROW, PERPETUALS) + morePerpetuals;
         return ORDER_BYTES * get(ROW, MOST_ORDERS)
                 + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
-                + TRANSFER_BYTES * state.transfers.highestRow()
+                + TRANSFER_BYTES * ((long) state.transfers.highestRow() + state.similarTransfers.highestRow())
                 + BALANCE_BYTES * accounts * assets
                 + SLAB_BYTES * slabs * (1 + accounts / ACCOUNTS_PER_SLAB)
                 + ACCOUNT_ID_BYTES * state.accounts.highestRow()

@@ -14,6 +14,7 @@ public final class Session extends Cursor {
     private static final Column CANCEL_ON_DISCONNECT = LAYOUT.unsigned("cancelOnDisconnect", Layout.FLAG_BITS);
     private static final Column DISABLED = LAYOUT.unsigned("disabled", Layout.FLAG_BITS);
     private static final Column LOCKED = LAYOUT.unsigned("locked", Layout.FLAG_BITS);
+    private static final Column ORDERS_ONLY = LAYOUT.unsigned("ordersOnly", Layout.FLAG_BITS);
     private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
     private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
     private static final Column FIRM_BPS = LAYOUT.unsigned("firmBps", Short.SIZE);
@@ -21,6 +22,8 @@ public final class Session extends Cursor {
     private static final Column REQUESTS = LAYOUT.number("requests");
     private static final Column RESPONSES = LAYOUT.number("responses");
     private static final Column OPEN_ORDERS = LAYOUT.derived("openOrders", Layout.ID_BITS);
+    private static final Column FIRST_LISTENER = LAYOUT.derived("firstListener", Layout.ID_BITS);
+    private static final Column NEXT_LISTENER = LAYOUT.derived("nextListener", Layout.ID_BITS);
 
     private final Sessions table;
 
@@ -88,6 +91,37 @@ public final class Session extends Cursor {
 
     public void setDisabled(boolean disabled) {
         set(DISABLED, disabled);
+    }
+
+    public boolean isOrdersOnly() {
+        return is(ORDERS_ONLY);
+    }
+
+    public void setOrdersOnly(boolean ordersOnly) {
+        set(ORDERS_ONLY, ordersOnly);
+    }
+
+    /** Whether it is told about its account, and not just about its own orders. */
+    public boolean listens() {
+        return account() != 0 && !isOrdersOnly() && !isDisabled();
+    }
+
+    /** The next of its account's {@link Listeners}, or 0. */
+    public int nextListener() {
+        return getInt(NEXT_LISTENER);
+    }
+
+    void setNextListener(int session) {
+        set(NEXT_LISTENER, session);
+    }
+
+    /** Only an account's first session has this. */
+    int firstListener() {
+        return getInt(FIRST_LISTENER);
+    }
+
+    void setFirstListener(int session) {
+        set(FIRST_LISTENER, session);
     }
 
     /** Whether an operator has ended its access since it last logged in. */

@@ -13,6 +13,7 @@ public final class State {
     public final DiskReports diskReports = store.add(new DiskReports(store, storage));
     public final Assets assets = store.add(new Assets(store));
     public final Transfers transfers = store.add(new Transfers(store));
+    public final SimilarTransfers similarTransfers = store.add(new SimilarTransfers(store));
     public final Pricing pricing = store.add(new Pricing(store));
     public final FeedPrices feedPrices = store.add(new FeedPrices(store));
     public final Instruments instruments = store.add(new Instruments(store, pricing));
@@ -21,6 +22,7 @@ public final class State {
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));
     public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));
+    public final Listeners listeners = new Listeners(accounts, sessions, logins);
     /** Accounts whose equity may have changed, other than by the marks, since the cover was last worked out. */
     public final AccountSet changed = new AccountSet(store);
 

@@ -70,9 +70,9 @@ public final class Ticket {
         order.create(state.venue.sequence(), account.id(), instrument.id(), side, price, addHolding(side));
     }
 
-    /** Makes an order of the venue's own for an account, which reserves nothing. The account's first session hears of it. */
+    /** Makes an order of the venue's own for an account, which reserves nothing. The account's main session hears of it. */
     public void impose(int accountId, Instrument perpetual, Side side, long price, long quantity) {
-        session.moveTo(account.moveTo(accountId).firstSession());
+        session.moveTo(state.listeners.mainSession(account.moveTo(accountId)));
         prepare(perpetual, side);
         create(side, price);
         order.setOpen(quantity);

@@ -24,6 +24,7 @@ public final class Venue extends Cursor {
     private static final Column LAST_SWITCH = LAYOUT.number("lastSwitchSequence");
     private static final Column LAST_SWITCH_RULES = LAYOUT.unsigned("lastSwitchRules", Byte.SIZE);
     private static final Column FENCES = LAYOUT.unsigned("fences", 48);
+    private static final Column WITHDRAWALS_FROZEN = LAYOUT.unsigned("withdrawalsFrozen", Layout.FLAG_BITS);
     private static final Column UNMATCHED = LAYOUT.number("unmatched");
     private static final Column CAPACITY = LAYOUT.unsigned("capacity", Integer.SIZE);
     private static final Column SWEPT_UNTIL = LAYOUT.number("sweptUntilNanos");
@@ -141,6 +142,14 @@ public final class Venue extends Cursor {
     }
 
     /** The most orders that may be open. */
+    public boolean areWithdrawalsFrozen() {
+        return is(WITHDRAWALS_FROZEN);
+    }
+
+    public void setWithdrawalsFrozen(boolean frozen) {
+        set(WITHDRAWALS_FROZEN, frozen);
+    }
+
     public int capacity() {
         return getInt(CAPACITY);
     }

@@ -5,10 +5,10 @@ import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.RollCallQueue;
-import meridian.core.state.Session;
+import meridian.core.state.Sides;
 import meridian.core.state.State;
-import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.Side;
@@ -40,9 +40,8 @@ public final class Liquidations {
     private final Matching matching;
     private final Deleveraging deleveraging;
     private final Shortfalls shortfalls;
-    private final Responses responses;
+    private final AccountUpdates updates;
     private final Account account;
-    private final Session firstSession;
     private final Position position;
     private final Closeout closeout;
     /** Of the roll call in hand. */
@@ -56,7 +55,7 @@ public final class Liquidations {
             Matching matching,
             Deleveraging deleveraging,
             Shortfalls shortfalls,
-            Responses responses) {
+            AccountUpdates updates) {
         this.state = state;
         this.margin = margin;
         this.cancels = cancels;
@@ -64,9 +63,8 @@ public final class Liquidations {
         this.matching = matching;
         this.deleveraging = deleveraging;
         this.shortfalls = shortfalls;
-        this.responses = responses;
+        this.updates = updates;
         this.account = new Account(state.accounts);
-        this.firstSession = new Session(state.sessions);
         this.position = new Position(state.positions);
         this.closeout = new Closeout(state);
     }
@@ -145,7 +143,12 @@ public final class Liquidations {
             closed = closeout.ticket.order.filled();
             penalty = closeout.penalty();
             closeout.end();
-            shortfalls.moveToFund(account.id(), penalty);
+            if (closed > 0) {
+                updates.positionChanged(account, perpetual.id(), ChangeCause.Liquidation, Sides.signed(side, closed));
+            }
+            if (penalty > 0) {
+                shortfalls.moveToFund(account, penalty, ChangeCause.LiquidationPenalty);
+            }
             if (cannotWait && closed > 0) {
                 position.find(account.id(), perpetual.id());
                 cancels.trim(account, perpetual, position, side, CancelReason.Liquidation);
@@ -158,7 +161,7 @@ public final class Liquidations {
         if (margin.isHealthy(account)) {
             account.forgetStalls();
         }
-        responses.liquidated(firstSession.moveTo(account.firstSession()), instrumentId, closed, penalty, paid);
+        updates.liquidated(account, instrumentId, closed, penalty, paid);
     }
 
     /** Cancelling a million orders takes seconds. Most records that close cancel none, or many positions would take as long. */

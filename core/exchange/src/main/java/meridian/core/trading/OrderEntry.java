@@ -154,6 +154,13 @@ public final class OrderEntry {
                 : instrument.bandEdge(side);
     }
 
+    /** The price that a market order would meet first, or the reference price if it would meet none. */
+    private long firstPrice(Instrument instrument, Side side, long limit) {
+        return books.crosses(instrument, side, limit)
+                ? instrument.bestPrice(Sides.opposite(side))
+                : instrument.referencePrice();
+    }
+
     private static RejectReason checkFields(Instrument instrument, OrderRequest request) {
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
@@ -183,7 +190,8 @@ public final class OrderEntry {
         TimeInForce timeInForce = request.timeInForce();
         boolean mayRest = Matching.mayRest(timeInForce);
 
-        RejectReason refusal = checkTerms(instrument, side, price, quantity, reduceOnly, mayRest);
+        long priceForMinimum = request.orderType() == OrderType.Market ? firstPrice(instrument, side, price) : price;
+        RejectReason refusal = checkTerms(instrument, side, price, priceForMinimum, quantity, reduceOnly, mayRest);
         if (refusal == null) {
             refusal = instrument
                     .rules()
@@ -241,7 +249,7 @@ public final class OrderEntry {
         if (instrument.status() != InstrumentStatus.Open) {
             return RejectReason.InstrumentNotOpen;
         }
-        RejectReason refusal = checkTerms(instrument, order.side(), price, total, order.isReduceOnly(), true);
+        RejectReason refusal = checkTerms(instrument, order.side(), price, price, total, order.isReduceOnly(), true);
         if (refusal == null) {
             refusal = instrument.rules().checkReplacedDisplay(order.display(), total);
         }
@@ -256,7 +264,13 @@ public final class OrderEntry {
     }
 
     private static RejectReason checkTerms(
-            Instrument instrument, Side side, long price, long quantity, boolean reduceOnly, boolean mayRest) {
+            Instrument instrument,
+            Side side,
+            long price,
+            long priceForMinimum,
+            long quantity,
+            boolean reduceOnly,
+            boolean mayRest) {
         if (price <= 0 || price > instrument.maxPrice() || price % instrument.tickSize() != 0) {
             return RejectReason.InvalidPrice;
         }
@@ -264,7 +278,8 @@ public final class OrderEntry {
             return RejectReason.InvalidQuantity;
         }
         long notional = instrument.down(price, quantity);
-        if (notional < instrument.minNotional() && (mayRest || !reduceOnly)) {
+        long worth = priceForMinimum == price ? notional : instrument.down(priceForMinimum, quantity);
+        if (worth < instrument.minNotional() && (mayRest || !reduceOnly)) {
             return RejectReason.NotionalTooSmall;
         }
         if (notional > instrument.maxNotional() && !reduceOnly) {

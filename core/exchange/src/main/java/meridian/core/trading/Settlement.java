@@ -3,6 +3,7 @@ package meridian.core.trading;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.Execution;
+import meridian.core.state.FillAmounts;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
@@ -10,6 +11,7 @@ import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.wire.Output;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
 
@@ -19,14 +21,17 @@ final class Settlement {
     private final Margin margin;
     private final Risk risk;
     private final Shortfalls shortfalls;
+    private final AccountUpdates updates;
     private final Output output;
     private final Ticket imposed;
+    private final FillAmounts amounts = new FillAmounts();
 
-    Settlement(State state, Margin margin, Risk risk, Shortfalls shortfalls, Output output) {
+    Settlement(State state, Margin margin, Risk risk, Shortfalls shortfalls, AccountUpdates updates, Output output) {
         this.state = state;
         this.margin = margin;
         this.risk = risk;
         this.shortfalls = shortfalls;
+        this.updates = updates;
         this.output = output;
         this.imposed = new Ticket(state);
     }
@@ -50,24 +55,27 @@ final class Settlement {
         imposed.impose(account, perpetual, side, execution.price(), execution.quantity());
         settle(imposed, execution, liquidity, 0);
         imposed.finish();
+        ChangeCause cause = liquidity == Liquidity.Settlement ? ChangeCause.Settlement : ChangeCause.Deleveraging;
+        updates.positionChanged(imposed.account, perpetual.id(), cause, Sides.signed(side, execution.quantity()));
     }
 
     /** Returns the new balance in the quote asset. */
     private long fill(Ticket ticket, Execution execution, Liquidity liquidity, int feeBps) {
         Instrument instrument = ticket.instrument();
         Order order = ticket.order;
-        long fee = Arithmetic.bps(execution.notional(), feeBps);
-        long proceeds = instrument.isPerpetual() ? movePosition(ticket, execution) : deliver(ticket, execution);
-        long balance = state.balances.credit(order.account(), instrument.quoteAsset(), proceeds - fee);
-        state.assets.addFees(instrument.quoteAsset(), fee);
+        amounts.fee = Arithmetic.bps(execution.notional(), feeBps);
+        amounts.funding = instrument.isPerpetual() ? ticket.position.fundingOwed(instrument) : 0;
+        amounts.proceeds = instrument.isPerpetual() ? movePosition(ticket, execution) : deliver(ticket, execution);
+        amounts.balance = state.balances.credit(order.account(), instrument.quoteAsset(), amounts.net());
+        state.assets.addFees(instrument.quoteAsset(), amounts.fee);
         risk.setOpen(ticket, order.open() - execution.quantity());
         order.addFill(execution.quantity(), execution.notional());
 
-        output.responses().filled(ticket.session, order, execution, liquidity, fee);
+        output.responses().filled(ticket.session, order, execution, liquidity, amounts);
         if (ticket.account.clearingSession() != 0) {
-            output.clearing().filled(ticket.account.clearingSession(), order, execution, liquidity, fee);
+            output.clearing().filled(ticket.account.clearingSession(), order, execution, liquidity, amounts.fee);
         }
-        return balance;
+        return amounts.balance;
     }
 
     /** Returns the change in the quote asset. */
@@ -79,7 +87,7 @@ final class Settlement {
         return -Sides.signed(side, execution.notional());
     }
 
-    /** Returns the profit realised, less the funding owed. */
+    /** Returns the profit realised. */
     private long movePosition(Ticket ticket, Execution execution) {
         Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
@@ -89,15 +97,14 @@ final class Settlement {
         long closed = Math.min(position.opposite(side), quantity);
         long released = part(position.cost(), closed, Math.abs(size));
         long opened = part(execution.notional(), quantity - closed, quantity);
-        long funding = position.fundingOwed(perpetual);
-        if (funding != 0) {
-            state.venue.addUnmatched(funding);
+        if (amounts.funding != 0) {
+            state.venue.addUnmatched(amounts.funding);
         }
 
         long newSize = size + Sides.signed(side, quantity);
         perpetual.addOpenInterest(Math.max(0, newSize) - Math.max(0, size));
         margin.move(ticket, newSize, position.cost() - released + Sides.signed(side, opened));
-        return -Sides.signed(side, execution.notional() - opened) - released - funding;
+        return -Sides.signed(side, execution.notional() - opened) - released;
     }
 
     /** Most fills take all or nothing, and are spared the division. */

@@ -3,32 +3,24 @@ package meridian.core.trading;
 import static meridian.core.state.Assets.MARGIN_ASSET;
 
 import meridian.core.state.Account;
-import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
-import meridian.core.wire.Responses;
+import meridian.protocol.sbe.ChangeCause;
 
 /** What accounts have lost beyond their own money, which the insurance fund pays. */
 public final class Shortfalls {
     private final State state;
-    private final Responses responses;
-    private final Session firstSession;
+    private final AccountUpdates updates;
 
-    Shortfalls(State state, Responses responses) {
+    Shortfalls(State state, AccountUpdates updates) {
         this.state = state;
-        this.responses = responses;
-        this.firstSession = new Session(state.sessions);
+        this.updates = updates;
     }
 
     void afterFill(Ticket filled) {
         long paid = pay(filled.account);
         if (paid != 0) {
-            responses.liquidated(
-                    firstSession.moveTo(filled.account.firstSession()),
-                    filled.instrument().id(),
-                    0,
-                    0,
-                    paid);
+            updates.liquidated(filled.account, filled.instrument().id(), 0, 0, paid);
         }
     }
 
@@ -38,12 +30,12 @@ public final class Shortfalls {
         if (shortfall <= 0 || !account.isFlat()) {
             return 0;
         }
-        moveToFund(account.id(), -shortfall);
+        moveToFund(account, -shortfall, ChangeCause.InsurancePayment);
         return shortfall;
     }
 
-    void moveToFund(int account, long amount) {
+    void moveToFund(Account account, long amount, ChangeCause cause) {
         state.venue.addInsurance(amount);
-        state.balances.credit(account, MARGIN_ASSET, -amount);
+        updates.credit(account, MARGIN_ASSET, -amount, cause, AccountUpdates.NO_REFERENCE);
     }
 }

@@ -11,12 +11,14 @@ public record Trading(
         IndexPrices indexPrices,
         Liquidations liquidations,
         Delisting delisting,
+        AccountUpdates accountUpdates,
         Margin margin) {
 
     public static Trading of(State state, Margin margin, Output output) {
         Risk risk = new Risk(state, margin);
-        Shortfalls shortfalls = new Shortfalls(state, output.responses());
-        Settlement settlement = new Settlement(state, margin, risk, shortfalls, output);
+        AccountUpdates updates = new AccountUpdates(state, output);
+        Shortfalls shortfalls = new Shortfalls(state, updates);
+        Settlement settlement = new Settlement(state, margin, risk, shortfalls, updates, output);
         Cancels cancels = new Cancels(state, risk, output);
         MassCancels massCancels = new MassCancels(state, cancels, output.responses());
         Matching matching = new Matching(state, settlement, cancels, output.feed());
@@ -26,9 +28,9 @@ public record Trading(
                 cancels,
                 massCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
-                new Liquidations(
-                        state, margin, cancels, massCancels, matching, deleveraging, shortfalls, output.responses()),
+                new Liquidations(state, margin, cancels, massCancels, matching, deleveraging, shortfalls, updates),
                 new Delisting(state, cancels, settlement),
+                updates,
                 margin);
     }
 

@@ -8,6 +8,7 @@ public record AccountView(
         int clearingSessionId,
         int firstSessionId,
         boolean blocked,
+        boolean withdrawalsFrozen,
         int openOrders,
         int maxOpenOrders,
         int maxIcebergs,

@@ -19,6 +19,7 @@ import meridian.core.state.Session;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Symbols;
+import meridian.core.state.Transfers;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Totals;
 import meridian.protocol.Channel;
@@ -130,6 +131,7 @@ public abstract class ExchangeView {
                 account.clearingSession(),
                 account.firstSession(),
                 account.isBlocked(),
+                account.areWithdrawalsFrozen(),
                 account.openOrders(),
                 account.maxOpenOrders(),
                 account.maxIcebergs(),
@@ -210,6 +212,15 @@ public abstract class ExchangeView {
                 ? new AssetView(
                         id, Symbols.text(assets.symbol(id)), assets.decimals(id), assets.supply(id), assets.fees(id))
                 : null;
+    }
+
+    public final Transfers.Entry transfer(long reference) {
+        return state.transfers.find(reference);
+    }
+
+    /** Whether they are for the whole venue. */
+    public final boolean withdrawalsFrozen() {
+        return state.venue.checked().areWithdrawalsFrozen();
     }
 
     public final long insuranceFund() {

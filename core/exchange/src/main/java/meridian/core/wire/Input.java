@@ -1,5 +1,6 @@
 package meridian.core.wire;
 
+import java.util.Arrays;
 import java.util.function.Function;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -68,7 +69,7 @@ public final class Input {
     /** Makes a message's last field, of a later schema, read as 0 unless the block holds all of it. */
     public void zeroIfAbsent(int blockOffset, int fullLength) {
         if (!holds(fullLength)) {
-            Bytes.putInt64(bytes, BLOCK + blockOffset, 0);
+            Arrays.fill(bytes, BLOCK + blockOffset, BLOCK + fullLength, (byte) 0);
         }
     }
 

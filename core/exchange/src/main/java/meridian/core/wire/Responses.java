@@ -1,12 +1,15 @@
 package meridian.core.wire;
 
 import meridian.core.state.Execution;
+import meridian.core.state.FillAmounts;
 import meridian.core.state.Order;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.protocol.sbe.BalanceChangedEncoder;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DoneEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LiquidatedEncoder;
@@ -18,8 +21,10 @@ import meridian.protocol.sbe.OrderAcceptedEncoder;
 import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
+import meridian.protocol.sbe.PositionChangedEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedEncoder;
+import meridian.protocol.sbe.StatementStartEncoder;
 
 /** What sessions are told. A client order ID other than 0 makes a response the outcome of that request. */
 public final class Responses {
@@ -37,6 +42,9 @@ public final class Responses {
     private final Outlet<MassCancelledEncoder> massCancelled;
     private final Outlet<DoneEncoder> done;
     private final Outlet<LiquidatedEncoder> liquidated;
+    private final Outlet<BalanceChangedEncoder> balanceChanged;
+    private final Outlet<PositionChangedEncoder> positionChanged;
+    private final Outlet<StatementStartEncoder> statementStart;
 
     Responses(State state, Outlets outlets) {
         venue = state.venue;
@@ -50,6 +58,12 @@ public final class Responses {
         massCancelled = outlets.open(new MassCancelledEncoder()::wrapAndApplyHeader, MassCancelledEncoder.BLOCK_LENGTH);
         done = outlets.open(new DoneEncoder()::wrapAndApplyHeader, DoneEncoder.BLOCK_LENGTH);
         liquidated = outlets.open(new LiquidatedEncoder()::wrapAndApplyHeader, LiquidatedEncoder.BLOCK_LENGTH);
+        balanceChanged =
+                outlets.open(new BalanceChangedEncoder()::wrapAndApplyHeader, BalanceChangedEncoder.BLOCK_LENGTH);
+        positionChanged =
+                outlets.open(new PositionChangedEncoder()::wrapAndApplyHeader, PositionChangedEncoder.BLOCK_LENGTH);
+        statementStart =
+                outlets.open(new StatementStartEncoder()::wrapAndApplyHeader, StatementStartEncoder.BLOCK_LENGTH);
     }
 
     public void loggedIn(Session session, int epoch, long token) {
@@ -90,7 +104,7 @@ public final class Responses {
         send(accepted, ticket.session);
     }
 
-    public void filled(Session session, Order order, Execution execution, Liquidity liquidity, long fee) {
+    public void filled(Session session, Order order, Execution execution, Liquidity liquidity, FillAmounts amounts) {
         filled.int64(OrderFilledEncoder.sequenceEncodingOffset(), venue.sequence())
                 .int64(OrderFilledEncoder.timeEncodingOffset(), venue.nowNanos())
                 .int64(OrderFilledEncoder.orderRefEncodingOffset(), order.orderRef())
@@ -101,7 +115,10 @@ public final class Responses {
                 .int64(OrderFilledEncoder.priceEncodingOffset(), execution.price())
                 .int64(OrderFilledEncoder.quantityEncodingOffset(), execution.quantity())
                 .int64(OrderFilledEncoder.openQuantityEncodingOffset(), order.open())
-                .int64(OrderFilledEncoder.feeEncodingOffset(), fee);
+                .int64(OrderFilledEncoder.feeEncodingOffset(), amounts.fee)
+                .int64(OrderFilledEncoder.proceedsEncodingOffset(), amounts.proceeds)
+                .int64(OrderFilledEncoder.fundingEncodingOffset(), amounts.funding)
+                .int64(OrderFilledEncoder.balanceEncodingOffset(), amounts.balance);
         send(filled, session);
     }
 
@@ -146,7 +163,8 @@ public final class Responses {
         send(done, session);
     }
 
-    public void liquidated(Session session, int instrument, long quantity, long penalty, long insurancePaid) {
+    public void liquidated(
+            Session session, boolean copy, int instrument, long quantity, long penalty, long insurancePaid) {
         liquidated
                 .encoder
                 .sequence(venue.sequence())
@@ -154,8 +172,46 @@ public final class Responses {
                 .instrumentId((short) instrument)
                 .quantity(quantity)
                 .penalty(penalty)
-                .insurancePaid(insurancePaid);
+                .insurancePaid(insurancePaid)
+                .isCopy(copy ? Flag.Yes : Flag.No);
         send(liquidated, session);
+    }
+
+    public void balanceChanged(
+            Session session, boolean copy, int asset, ChangeCause cause, long amount, long balance, long reference) {
+        balanceChanged
+                .encoder
+                .sequence(venue.sequence())
+                .time(venue.nowNanos())
+                .assetId((short) asset)
+                .cause(cause)
+                .isCopy(copy ? Flag.Yes : Flag.No)
+                .amount(amount)
+                .balance(balance)
+                .reference(reference);
+        send(balanceChanged, session);
+    }
+
+    public void positionChanged(Session session, int instrument, ChangeCause cause, long change, long size) {
+        positionChanged
+                .encoder
+                .sequence(venue.sequence())
+                .time(venue.nowNanos())
+                .instrumentId((short) instrument)
+                .cause(cause)
+                .change(change)
+                .size(size);
+        send(positionChanged, session);
+    }
+
+    public void statementStart(Session session, int balances, int positions) {
+        statementStart
+                .encoder
+                .sequence(venue.sequence())
+                .time(venue.nowNanos())
+                .balances((short) balances)
+                .positions((short) positions);
+        send(statementStart, session);
     }
 
     private void send(Outlet<?> outlet, Session session) {

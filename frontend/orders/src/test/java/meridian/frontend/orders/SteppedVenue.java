@@ -47,6 +47,8 @@ final class SteppedVenue implements Clock {
 
     static final int FIRST_OF_CROWD = 6;
     static final int LAST_OF_CROWD = 45;
+    /** The only one that hears about the account, which all traders share. */
+    private static final int BOOKKEEPER = 47;
 
     private static final long START_EPOCH_NANOS = 1_800_000_000_000_000_000L;
 
@@ -222,6 +224,7 @@ final class SteppedVenue implements Clock {
                         .cancelOnDisconnect(cancelOnDisconnect ? Flag.Yes : Flag.No)
                         .ordersPerSecond(ordersPerSecond)
                         .burst(burst)
+                        .ordersOnly(kind == SessionKind.Trader && id != BOOKKEEPER ? Flag.Yes : Flag.No)
                         .putCredential(Credential.of(PASSWORD), 0, Credential.LENGTH)));
     }
 
@@ -276,6 +279,7 @@ final class SteppedVenue implements Clock {
                 new DepositEncoder(),
                 deposit ->
                         deposit.accountId(1).assetId((short) 1).amount(1L << 40).reference(1)));
+        openSession(BOOKKEEPER);
         for (int id = ALICE; id <= LAST_OF_CROWD; id++) {
             openSession(id);
         }

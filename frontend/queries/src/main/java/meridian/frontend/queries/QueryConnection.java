@@ -14,6 +14,7 @@ import meridian.protocol.sbe.QueryRefusedEncoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionQueryDecoder;
+import meridian.protocol.sbe.TransferQueryDecoder;
 import meridian.protocol.sbe.VenueQueryDecoder;
 import meridian.protocol.soup.MalformedPacketException;
 import meridian.protocol.soup.Packets;
@@ -48,11 +49,13 @@ final class QueryConnection extends SoupConnection implements Asker {
         if (asking) {
             return false;
         }
-        int subjectId = switch (templateId) {
+        long subjectId = switch (templateId) {
             case AccountQueryDecoder.TEMPLATE_ID ->
                 decode(new AccountQueryDecoder(), request).accountId();
             case SessionQueryDecoder.TEMPLATE_ID ->
                 decode(new SessionQueryDecoder(), request).sessionId();
+            case TransferQueryDecoder.TEMPLATE_ID ->
+                decode(new TransferQueryDecoder(), request).reference();
             case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> 0;
             default -> throw new MalformedPacketException("this port takes only queries");
         };

@@ -13,6 +13,7 @@ import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SessionQueryDecoder;
+import meridian.protocol.sbe.TransferQueryDecoder;
 import meridian.protocol.soup.Packets;
 import meridian.replica.ReplicaContext;
 import meridian.replica.serve.FrontEnds;
@@ -98,7 +99,7 @@ public final class Queries {
     private static RefusalReason report(Core core, SessionView session, Query query, Reports reports) {
         boolean operator = session.kind() == SessionKind.Operator;
         if (query.templateId() == AccountQueryDecoder.TEMPLATE_ID) {
-            int accountId = query.subjectId() == 0 ? session.accountId() : query.subjectId();
+            int accountId = query.subjectId() == 0 ? session.accountId() : (int) query.subjectId();
             // Permission comes first, or the refusal would tell which accounts exist.
             if (!operator && accountId != session.accountId()) {
                 return RefusalReason.NotPermitted;
@@ -113,11 +114,13 @@ public final class Queries {
         } else if (!operator) {
             return RefusalReason.NotPermitted;
         } else if (query.templateId() == SessionQueryDecoder.TEMPLATE_ID) {
-            SessionView subject = core.session(query.subjectId());
+            SessionView subject = core.session((int) query.subjectId());
             if (subject == null) {
                 return RefusalReason.InvalidField;
             }
-            reports.session(query.subjectId(), subject.kind());
+            reports.session(subject.id(), subject.kind());
+        } else if (query.templateId() == TransferQueryDecoder.TEMPLATE_ID) {
+            reports.transfer(query.subjectId());
         } else {
             reports.venue();
         }

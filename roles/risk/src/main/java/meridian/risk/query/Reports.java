@@ -1,6 +1,7 @@
 package meridian.risk.query;
 
 import meridian.core.Core;
+import meridian.core.state.Transfers;
 import meridian.core.view.AccountView;
 import meridian.core.view.AssetView;
 import meridian.core.view.BalanceView;
@@ -17,6 +18,7 @@ import meridian.protocol.sbe.NodeReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SessionReportEncoder;
+import meridian.protocol.sbe.TransferReportEncoder;
 import meridian.protocol.sbe.VenueReportEncoder;
 import meridian.protocol.soup.Packets;
 
@@ -35,7 +37,8 @@ record Reports(Core core, Packets answer) {
                 .initialMargin(account.margin().initial())
                 .maintenanceMargin(account.margin().maintenance())
                 .free(account.margin().free())
-                .maxIcebergs(account.maxIcebergs());
+                .maxIcebergs(account.maxIcebergs())
+                .withdrawalsFrozen(flag(account.withdrawalsFrozen() || core.withdrawalsFrozen()));
         for (BalanceView balance : account.balances()) {
             answer.add(new BalanceReportEncoder())
                     .assetId((short) balance.assetId())
@@ -75,6 +78,21 @@ record Reports(Core core, Packets answer) {
         answer.add(new SessionReportEncoder()).sessionId(sessionId).kind(kind);
     }
 
+    void transfer(long reference) {
+        Transfers.Entry entry = core.transfer(reference);
+        if (entry != null) {
+            answer.add(new TransferReportEncoder())
+                    .reference(reference)
+                    .kind(entry.transfer().kind())
+                    .accountId(entry.transfer().accountId())
+                    .assetId((short) entry.transfer().assetId())
+                    .amount(entry.transfer().amount())
+                    .sessionId(entry.sessionId())
+                    .sequence(entry.sequence())
+                    .time(entry.timeNanos());
+        }
+    }
+
     void venue() {
         VenueReportEncoder report = answer.add(new VenueReportEncoder())
                 .rules((short) core.control().rules())
@@ -82,7 +100,8 @@ record Reports(Core core, Packets answer) {
                 .highestAccountId(core.highestAccountId())
                 .highestSessionId(core.highestSessionId())
                 .openOrders(core.openOrders())
-                .capacity(core.capacity());
+                .capacity(core.capacity())
+                .withdrawalsFrozen(flag(core.withdrawalsFrozen()));
         int[] witnesses = core.control().witnesses();
         for (int place = 0; place < witnesses.length; place++) {
             report.witnesses(place, (short) witnesses[place]);
@@ -96,6 +115,19 @@ record Reports(Core core, Packets answer) {
                         .oldestRules((short) node.oldestRules())
                         .newestRules((short) node.newestRules())
                         .lastAlive(node.lastAliveNanos());
+            }
+        }
+        fees();
+    }
+
+    private void fees() {
+        for (int id = 1; id <= Core.MAX_ASSET_ID; id++) {
+            AssetView asset = core.asset(id);
+            if (asset != null && asset.fees() != 0) {
+                answer.add(new BalanceReportEncoder())
+                        .assetId((short) id)
+                        .balance(asset.fees())
+                        .holds(0);
             }
         }
     }

@@ -16,13 +16,13 @@ import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
-import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.soup.OrderEntry;
+import meridian.reference.check.Messages;
 import meridian.risk.liquidation.Proposer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -176,7 +176,7 @@ final class InProcessVenue implements Proposer {
                 measuredRejections.merge(lastRejection.name(), 1L, Long::sum);
             }
         }
-        measuredLiquidations += measured && template == LiquidatedDecoder.TEMPLATE_ID ? 1 : 0;
+        measuredLiquidations += measured && Messages.isOriginalLiquidated(message, offset) ? 1 : 0;
         responses.onResponse(key - Market.sessionId(0), message, offset);
     }
 

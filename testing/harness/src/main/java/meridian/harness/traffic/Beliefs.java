@@ -10,6 +10,7 @@ import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.Side;
+import meridian.reference.check.Messages;
 import org.agrona.DirectBuffer;
 
 /** Keeps a share's traders' pictures of their own orders and positions in step with the responses. */
@@ -67,9 +68,10 @@ final class Beliefs {
             }
             case RejectedDecoder.TEMPLATE_ID -> forget(trader, outcomeId);
             case LiquidatedDecoder.TEMPLATE_ID -> {
-                // Only an account's first session hears of it.
-                accountsLiquidated += trader.liquidated ? 0 : 1;
-                trader.liquidated = true;
+                if (Messages.isOriginalLiquidated(response, offset)) {
+                    accountsLiquidated += trader.liquidated ? 0 : 1;
+                    trader.liquidated = true;
+                }
             }
             default -> {}
         }

@@ -32,6 +32,8 @@ class DifferentialTest {
                         RejectReason.values(), CancelReason.values(), Liquidity.values(), Case.values())
                 .flatMap(Arrays::stream)
                 .filter(value -> !Set.of("SBE_UNKNOWN", "NULL_VAL").contains(value.name()))
+                // No sequence leads to this one, but only a migration.
+                .filter(value -> value != RejectReason.ReferenceContentsUnknown)
                 .toList();
         assertThat(reached).as("what the generator reached").containsAll(everyOutcome);
     }

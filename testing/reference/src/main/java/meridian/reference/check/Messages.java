@@ -3,6 +3,8 @@ package meridian.reference.check;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookOrderReducedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
@@ -21,12 +23,14 @@ import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.PositionChangedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
+import meridian.protocol.sbe.StatementStartDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
@@ -53,6 +57,9 @@ public final class Messages {
             MassCancelledDecoder::new,
             DoneDecoder::new,
             LiquidatedDecoder::new,
+            BalanceChangedDecoder::new,
+            PositionChangedDecoder::new,
+            StatementStartDecoder::new,
             InstrumentUpdateDecoder::new,
             BookOrderAddedDecoder::new,
             BookOrderReducedDecoder::new,
@@ -87,6 +94,12 @@ public final class Messages {
     public static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer message) {
         decoder.wrap(message, BODY, decoder.sbeBlockLength(), MessageHeaderDecoder.SCHEMA_VERSION);
         return decoder;
+    }
+
+    /** Whether this is the {@code Liquidated} of an account's main session, and so the one to count. */
+    public static boolean isOriginalLiquidated(DirectBuffer buffer, int offset) {
+        return Envelope.templateId(buffer, offset) == LiquidatedDecoder.TEMPLATE_ID
+                && buffer.getByte(offset + BODY + LiquidatedDecoder.isCopyEncodingOffset()) == 0;
     }
 
     /** The request that a response is the outcome of, or 0. */

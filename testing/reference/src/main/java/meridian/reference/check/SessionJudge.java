@@ -152,7 +152,7 @@ final class SessionJudge implements Judge {
 
     /** The same message also tells of a shortfall that any fill has left. */
     private static boolean isLiquidation(DirectBuffer response) {
-        if (Messages.template(response) != LiquidatedDecoder.TEMPLATE_ID) {
+        if (!Messages.isOriginalLiquidated(response, 0)) {
             return false;
         }
         LiquidatedDecoder liquidated = Messages.read(new LiquidatedDecoder(), response);

@@ -97,9 +97,30 @@ final class Operators {
 
     Trader openTrader(Owner owner, int ordersPerSecond, boolean cancelOnDisconnect) {
         Trader trader = new Trader(++lastSessionId, owner, new ArrayList<>());
-        openSession(trader.sessionId(), SessionKind.Trader, owner.accountId, ordersPerSecond, cancelOnDisconnect);
+        openSession(
+                trader.sessionId(),
+                SessionKind.Trader,
+                owner.accountId,
+                ordersPerSecond,
+                cancelOnDisconnect,
+                owner.hasSession && dice.oneIn(10));
+        owner.hasSession = true;
         world.tradersBySession.put(trader.sessionId(), trader);
         return trader;
+    }
+
+    /** Takes an account with little or nothing in it to its limit of listening sessions, and has two vie for the last place. */
+    void openManySessions() {
+        Trader first = openUnlimited(dice.between(0, 1));
+        for (int count = 0; count < 80; count++) {
+            openTrader(first.owner(), 0, false);
+        }
+        disable(first.sessionId(), true);
+        openTrader(first.owner(), 0, false);
+        deposit(first.owner().accountId, 1, dice.between(0, 1));
+        disable(first.sessionId(), false);
+        disable(first.sessionId() + 1, true);
+        disable(first.sessionId(), false);
     }
 
     void moveMoney() {
@@ -193,6 +214,16 @@ final class Operators {
 
     private void openSession(
             int sessionId, SessionKind kind, int accountId, int ordersPerSecond, boolean cancelOnDisconnect) {
+        openSession(sessionId, kind, accountId, ordersPerSecond, cancelOnDisconnect, false);
+    }
+
+    private void openSession(
+            int sessionId,
+            SessionKind kind,
+            int accountId,
+            int ordersPerSecond,
+            boolean cancelOnDisconnect,
+            boolean ordersOnly) {
         byte[] credential = newCredential(sessionId);
         boolean opened = tape.request(
                 OPERATOR,
@@ -200,6 +231,7 @@ final class Operators {
                         .putCredential(credential, 0, credential.length)
                         .sessionId(dice.spoilInt(sessionId))
                         .kind(kind)
+                        .ordersOnly(dice.flag(ordersOnly || dice.spoils()))
                         .accountId(dice.spoilInt(accountId))
                         .cancelOnDisconnect(dice.flag(cancelOnDisconnect))
                         .ordersPerSecond(dice.spoilInt(ordersPerSecond))

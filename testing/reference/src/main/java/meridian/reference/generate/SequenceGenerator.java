@@ -57,6 +57,10 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(200, () -> nodes.proposeLiquidation(dice.pick(world.owners), dice.pick(world.markets)));
         weigh(200, () -> tape.sendEmpty(RecordKind.TICK, 0));
         weigh(150, operators::moveMoney);
+        Custody custody = new Custody(dice, world, tape);
+        weigh(30, custody::sendOneTransferManyTimes);
+        weigh(30, custody::freezeOrRelease);
+        weigh(1, unspoiled(10, operators::openManySessions));
         weigh(15, nodes::alive);
         weigh(5, nodes::allAlive);
         weigh(30, nodes::housekeeping);

@@ -10,7 +10,6 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
@@ -117,6 +116,7 @@ final class World implements OutputHandler {
         final Long2LongHashMap sizeByInstrument = new Long2LongHashMap(0);
         final int accountId;
         long liquidations;
+        boolean hasSession;
 
         Owner(int accountId) {
             this.accountId = accountId;
@@ -176,7 +176,7 @@ final class World implements OutputHandler {
             }
         } else if (template == OrderCancelledDecoder.TEMPLATE_ID) {
             openOrders--;
-        } else if (template == LiquidatedDecoder.TEMPLATE_ID && trader.owner.accountId == proposedAccountId) {
+        } else if (Messages.isOriginalLiquidated(message, 0) && trader.owner.accountId == proposedAccountId) {
             trader.owner.liquidations++;
         }
     }

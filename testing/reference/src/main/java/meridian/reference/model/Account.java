@@ -19,6 +19,7 @@ final class Account {
     final List<Session> sessions = new ArrayList<>();
 
     boolean blocked;
+    boolean withdrawalsFrozen;
     int openOrders;
     int icebergs;
     long liquidations;
@@ -45,8 +46,16 @@ final class Account {
         this.maxIcebergs = maxIcebergs;
     }
 
-    Session firstSession() {
-        return sessions.get(0);
+    List<Session> listening() {
+        return sessions.stream()
+                .filter(session -> !session.disabled && !session.ordersOnly)
+                .toList();
+    }
+
+    /** Those that get responses about the account, the main session first. */
+    List<Session> audience() {
+        List<Session> listening = listening();
+        return listening.isEmpty() ? sessions.stream().limit(1).toList() : listening;
     }
 
     Funds funds(int assetId) {

@@ -57,7 +57,6 @@ final class Delisting {
         Order order = Order.closing(venue.sequence, account, instrument, mark, quantity);
         long notional = order.buys() ? instrument.up(mark, quantity) : instrument.down(mark, quantity);
         venue.delistedNotional += order.buys() ? notional : -notional;
-        settlement.fill(order, Liquidity.Settlement, settlement.execution(mark, quantity, notional), 0);
-        settlement.coverAfterFill(order);
+        settlement.fillWhole(order, Liquidity.Settlement, settlement.execution(mark, quantity, notional));
     }
 }

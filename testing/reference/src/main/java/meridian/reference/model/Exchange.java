@@ -18,6 +18,7 @@ import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.DiskReportDecoder;
+import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -76,7 +77,7 @@ public final class Exchange implements RecordHandler {
         delisting = new Delisting(venue, cancelling, settlement);
         Trading trading = new Trading(venue, outputs, openOrders, cancelling, matching);
         Markets markets = new Markets(venue, outputs, delisting);
-        Transfers transfers = new Transfers(venue);
+        Transfers transfers = new Transfers(venue, outputs);
 
         requests = new Requests(venue, outputs, trading);
         requests.on(new NewOrderDecoder(), TRADERS, trading::newOrder);
@@ -98,6 +99,7 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new DepositDecoder(), OPERATORS, transfers::deposit);
         requests.thenDone(new WithdrawDecoder(), OPERATORS, transfers::withdraw);
         requests.thenDone(new FundInsuranceDecoder(), OPERATORS, transfers::fundInsurance);
+        requests.thenDone(new FreezeWithdrawalsDecoder(), OPERATORS, transfers::freeze);
         requests.thenDone(new ActivateDecoder(), OPERATORS, governance::activate);
         requests.thenDone(new SetWitnessDecoder(), OPERATORS, governance::setWitness);
         requests.on(new IndexPriceDecoder(), PRICE_SOURCES, prices::indexPrice);

@@ -175,11 +175,13 @@ final class Instrument {
     }
 
     /** For the order at this price and total quantity. */
-    void checkTerms(Order order, long price, long quantity) {
+    void checkTerms(Order order, long price, long priceForMinimum, long quantity) {
         require(between(price, 1, maxPrice) && price % tick == 0, RejectReason.InvalidPrice);
         require(between(quantity, 1, maxQuantity) && quantity % lot == 0, RejectReason.InvalidQuantity);
         long notional = down(price, quantity);
-        require(order.reduceOnly && !order.mayRest() || notional >= minNotional, RejectReason.NotionalTooSmall);
+        require(
+                order.reduceOnly && !order.mayRest() || down(priceForMinimum, quantity) >= minNotional,
+                RejectReason.NotionalTooSmall);
         require(order.reduceOnly || notional <= maxNotional, RejectReason.NotionalTooLarge);
         long edge = bandEdge(order.side, bandBps);
         require(order.buys() ? price <= edge : price >= edge, RejectReason.OutsidePriceBand);

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.Liquidity;
@@ -118,6 +119,8 @@ final class Liquidation {
             penalty = penalty(order);
             venue.credit(account, Numbers.MARGIN_ASSET, -penalty);
             venue.insuranceFund += penalty;
+            outputs.positionChanged(order, ChangeCause.Liquidation);
+            outputs.balanceChanged(account, Numbers.MARGIN_ASSET, ChangeCause.LiquidationPenalty, -penalty, 0);
             venue.countIf(closed > 0 && order.open > 0 && account.isHealthy(), Case.LIQUIDATION_IN_PART);
             venue.countIf(penalty > 0, Case.LIQUIDATION_PENALTY);
             if (cannotWait && closed > 0) {
@@ -309,8 +312,7 @@ final class Liquidation {
         Order other = Order.closing(venue.sequence, counterparty, instrument, price, quantity);
         Execution execution = settlement.execution(price, quantity, other.notionalAsMaker(quantity));
         outputs.unshownTrade(other, quantity);
-        settlement.fill(other, Liquidity.Deleveraging, execution, 0);
-        settlement.coverAfterFill(other);
+        settlement.fillWhole(other, Liquidity.Deleveraging, execution);
         settlement.fill(order, Liquidity.Deleveraging, execution, 0);
         cancelling.trimBeside(other, CancelReason.Deleveraging);
     }

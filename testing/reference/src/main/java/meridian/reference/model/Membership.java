@@ -77,11 +77,17 @@ final class Membership {
                 && Numbers.isKnown(request.kind())
                 && Numbers.isKnown(request.cancelOnDisconnect())
                 && between(request.ordersPerSecond(), 0, Numbers.SECOND)
+                && Numbers.isKnown(request.ordersOnly())
                 && request.burst() >= 1
                 && between(request.firmBps(), 0, 9_000);
         require(inRange, RejectReason.InvalidField);
         require(!venue.sessions.containsKey(id), RejectReason.AlreadyExists);
         Account account = request.kind() == SessionKind.Trader ? venue.account(request.accountId()) : null;
+        if (request.ordersOnly() == Flag.Yes) {
+            require(account != null && !account.sessions.isEmpty(), RejectReason.InvalidField);
+        } else if (account != null) {
+            checkRoomToListen(account);
+        }
 
         venue.memory.take(counts -> counts.highestSessionId = Math.max(counts.highestSessionId, id));
         boolean cancelOnDisconnect = request.cancelOnDisconnect() == Flag.Yes;
@@ -100,6 +106,11 @@ final class Membership {
         }
         if (account != null) {
             account.sessions.add(session);
+            session.ordersOnly = request.ordersOnly() == Flag.Yes;
+            Statement statement = Statement.of(venue, account);
+            if (!session.ordersOnly && !statement.isEmpty()) {
+                outputs.statement(session, statement);
+            }
         }
     }
 
@@ -114,9 +125,17 @@ final class Membership {
     void disable(Session sender, DisableSessionDecoder request) {
         Session session = venue.session(request.sessionId());
         require(Numbers.isKnown(request.disabled()) && session != sender, RejectReason.InvalidField);
+        boolean beginsToListen =
+                session.disabled && request.disabled() == Flag.No && session.account != null && !session.ordersOnly;
+        if (beginsToListen) {
+            checkRoomToListen(session.account);
+        }
         outputs.done(sender);
         venue.countIf(session.disabled && request.disabled() == Flag.No, Case.ENABLED_BUT_LOCKED);
         session.disabled = request.disabled() == Flag.Yes;
+        if (beginsToListen) {
+            outputs.statement(session, Statement.of(venue, session.account));
+        }
         if (session.disabled) {
             cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.SessionDisabled);
             endLogin(session);
@@ -132,6 +151,10 @@ final class Membership {
         if (account.blocked) {
             cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.AccountBlocked);
         }
+    }
+
+    private static void checkRoomToListen(Account account) {
+        require(account.listening().size() < 64, RejectReason.TooManySessions);
     }
 
     private void endLogin(Session session) {

@@ -17,6 +17,7 @@ final class Memory {
         long mostOrders;
         long mostHoldings;
         long transfers;
+        long transferTexts;
         long accounts;
         long assets;
         long perpetuals;
@@ -27,7 +28,8 @@ final class Memory {
         long footprint() {
             return 650 * mostOrders
                     + 64 * mostHoldings
-                    + 64 * transfers
+                    + 96 * transfers
+                    + 96 * transferTexts
                     + 32 * accounts * assets
                     + 131_072 * (96 + assets + perpetuals) * (1 + accounts / 32_768)
                     + 128 * highestAccountId
@@ -39,6 +41,7 @@ final class Memory {
             copy.mostOrders = mostOrders;
             copy.mostHoldings = mostHoldings;
             copy.transfers = transfers;
+            copy.transferTexts = transferTexts;
             copy.accounts = accounts;
             copy.assets = assets;
             copy.perpetuals = perpetuals;

@@ -3,10 +3,12 @@ package meridian.reference.model;
 import java.util.function.Function;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
+import meridian.protocol.sbe.BalanceChangedEncoder;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
 import meridian.protocol.sbe.BookOrderReducedEncoder;
 import meridian.protocol.sbe.BookTradeEncoder;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
@@ -23,7 +25,9 @@ import meridian.protocol.sbe.OrderAcceptedEncoder;
 import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
+import meridian.protocol.sbe.PositionChangedEncoder;
 import meridian.protocol.sbe.RejectedEncoder;
+import meridian.protocol.sbe.StatementStartEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -141,22 +145,100 @@ final class Outputs {
     }
 
     void liquidated(Account account, int instrumentId, long quantity, long penalty, long insurancePaid) {
+        for (Session session : account.audience()) {
+            respond(
+                    session,
+                    new LiquidatedEncoder()
+                            .wrapAndApplyHeader(buffer, 0, header)
+                            .sequence(venue.sequence)
+                            .time(venue.nowNanos)
+                            .clientOrderId(0)
+                            .instrumentId((short) instrumentId)
+                            .quantity(quantity)
+                            .penalty(penalty)
+                            .insurancePaid(insurancePaid)
+                            .isCopy(copy(session)));
+        }
+    }
+
+    /** Once the amount has been credited. */
+    void balanceChanged(Account account, int assetId, ChangeCause cause, long amount, long reference) {
+        if (amount != 0) {
+            account.audience().forEach(session -> balance(session, assetId, cause, amount, reference));
+        }
+    }
+
+    /** Once an order of the venue's making has had all its fills. */
+    void positionChanged(Order order, ChangeCause cause) {
+        long change = order.buys() ? order.filled : -order.filled;
+        if (change != 0) {
+            order.account.audience().stream()
+                    .skip(1)
+                    .forEach(session -> position(session, order.instrument.id, cause, change, order.position.size));
+        }
+    }
+
+    void statement(Session session, Statement statement) {
+        venue.countIf(statement.isEmpty(), Case.EMPTY_STATEMENT);
+        venue.countIf(!statement.sizes().isEmpty(), Case.STATEMENT_WITH_POSITIONS);
         respond(
-                account.firstSession(),
-                new LiquidatedEncoder()
+                session,
+                new StatementStartEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .clientOrderId(0)
+                        .balances((short) statement.balances().size())
+                        .positions((short) statement.sizes().size()));
+        statement.balances().keySet().forEach(assetId -> balance(session, assetId, ChangeCause.Statement, 0, 0));
+        statement
+                .sizes()
+                .forEach((instrumentId, size) -> position(session, instrumentId, ChangeCause.Statement, 0, size));
+    }
+
+    private void balance(Session session, int assetId, ChangeCause cause, long amount, long reference) {
+        respond(
+                session,
+                new BalanceChangedEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .clientOrderId(0)
+                        .assetId((short) assetId)
+                        .cause(cause)
+                        .isCopy(copy(session))
+                        .amount(amount)
+                        .balance(session.account.funds(assetId).balance)
+                        .reference(reference));
+    }
+
+    private void position(Session session, int instrumentId, ChangeCause cause, long change, long size) {
+        respond(
+                session,
+                new PositionChangedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .clientOrderId(0)
                         .instrumentId((short) instrumentId)
-                        .quantity(quantity)
-                        .penalty(penalty)
-                        .insurancePaid(insurancePaid));
+                        .cause(cause)
+                        .change(change)
+                        .size(size));
     }
 
-    void filled(Order order, Liquidity liquidity, long price, long quantity, long fee) {
+    private static Flag copy(Session session) {
+        return session == session.account.audience().get(0) ? Flag.No : Flag.Yes;
+    }
+
+    private Session mainSession(Account account) {
+        Session main = account.audience().get(0);
+        venue.countIf(main != account.sessions.get(0), Case.MAIN_SESSION_IS_NOT_THE_FIRST);
+        return main;
+    }
+
+    void filled(Order order, Liquidity liquidity, long price, long quantity, Settlement.Money money) {
         respond(
-                order.session == null ? order.account.firstSession() : order.session,
+                order.session == null ? mainSession(order.account) : order.session,
                 new OrderFilledEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -170,7 +252,10 @@ final class Outputs {
                         .price(price)
                         .quantity(quantity)
                         .openQuantity(order.open)
-                        .fee(fee));
+                        .fee(money.fee())
+                        .proceeds(money.proceeds())
+                        .funding(money.funding())
+                        .balance(order.account.funds(order.instrument.quote.id).balance));
     }
 
     void cleared(Order order, Liquidity liquidity, long price, long quantity, long fee) {

@@ -2,14 +2,18 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
+import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetWitnessDecoder;
+import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -48,7 +52,7 @@ final class Payload {
         require(header.blockLength() >= required, RejectReason.Malformed);
         int present = header.blockLength() >= decoder.sbeBlockLength() ? decoder.sbeBlockLength() : required;
         fields.putBytes(0, bytes, HEADER, present);
-        fields.putLong(present, 0);
+        fields.setMemory(present, decoder.sbeBlockLength() - present, (byte) 0);
         decoder.wrap(fields, 0, decoder.sbeBlockLength(), MessageHeaderDecoder.SCHEMA_VERSION);
         return decoder;
     }
@@ -69,6 +73,10 @@ final class Payload {
             case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
             case SetWitnessDecoder.TEMPLATE_ID -> SetWitnessDecoder.expectedCountEncodingOffset();
             case GenesisDecoder.TEMPLATE_ID -> GenesisDecoder.retentionSecondsEncodingOffset();
+            case DepositDecoder.TEMPLATE_ID -> DepositDecoder.referenceTextEncodingOffset();
+            case WithdrawDecoder.TEMPLATE_ID -> WithdrawDecoder.referenceTextEncodingOffset();
+            case FundInsuranceDecoder.TEMPLATE_ID -> FundInsuranceDecoder.referenceTextEncodingOffset();
+            case OpenSessionDecoder.TEMPLATE_ID -> OpenSessionDecoder.ordersOnlyEncodingOffset();
             case NodeAliveDecoder.TEMPLATE_ID -> NodeAliveDecoder.heapMegabytesEncodingOffset();
             default -> decoder.sbeBlockLength();
         };

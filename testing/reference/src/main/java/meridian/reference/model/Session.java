@@ -21,6 +21,7 @@ final class Session {
     int epoch;
     boolean loggedIn;
     boolean disabled;
+    boolean ordersOnly;
     boolean locked;
     long requests;
     long responses;

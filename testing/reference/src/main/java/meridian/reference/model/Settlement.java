@@ -1,5 +1,6 @@
 package meridian.reference.model;
 
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Liquidity;
 
 /** What a fill does to an account (sections 6 and 7), and the shortfall that it may leave (section 8). */
@@ -9,6 +10,8 @@ final class Settlement {
     private final OpenOrders openOrders;
 
     record Execution(long price, long quantity, long notional) {}
+
+    record Money(long proceeds, long funding, long fee) {}
 
     Settlement(Venue venue, Outputs outputs, OpenOrders openOrders) {
         this.venue = venue;
@@ -28,18 +31,20 @@ final class Settlement {
         long quantity = execution.quantity;
         long notional = execution.notional;
         int quoteId = instrument.quote.id;
+        long funding = 0;
+        long proceeds;
         if (instrument.perpetual) {
-            long funding = order.position.payFunding();
+            funding = order.position.payFunding();
             venue.countIf(funding != 0, Case.FUNDING_SETTLED);
             venue.fundingTaken += funding;
-            venue.credit(order.account, quoteId, order.position.settle(order.side, quantity, notional) - funding);
+            proceeds = order.position.settle(order.side, quantity, notional);
         } else {
             long sign = order.buys() ? 1 : -1;
-            venue.credit(order.account, quoteId, -sign * notional);
+            proceeds = -sign * notional;
             venue.credit(order.account, instrument.base.id, sign * instrument.baseAtoms(quantity));
         }
         long fee = Numbers.bps(notional, feeBps);
-        venue.credit(order.account, quoteId, -fee);
+        venue.credit(order.account, quoteId, proceeds - funding - fee);
         instrument.quote.fees += fee;
 
         order.lowerTo(order.open - quantity);
@@ -49,10 +54,18 @@ final class Settlement {
         if (order.open == 0 && order.session != null) {
             openOrders.remove(order);
         }
-        outputs.filled(order, liquidity, execution.price, quantity, fee);
+        Money money = new Money(proceeds, funding, fee);
+        outputs.filled(order, liquidity, execution.price, quantity, money);
         if (order.account.clearingSessionId != 0) {
             outputs.cleared(order, liquidity, execution.price, quantity, fee);
         }
+    }
+
+    /** The one fill of a deleveraged counterparty, or of a position in a delisted perpetual. */
+    void fillWhole(Order order, Liquidity liquidity, Execution execution) {
+        fill(order, liquidity, execution, 0);
+        coverAfterFill(order);
+        outputs.positionChanged(order, ChangeCause.valueOf(liquidity.name()));
     }
 
     /** For every fill but those of an account that is being liquidated. */
@@ -72,6 +85,7 @@ final class Settlement {
         long payment = account.shortfall();
         venue.credit(account, Numbers.MARGIN_ASSET, payment);
         venue.insuranceFund -= payment;
+        outputs.balanceChanged(account, Numbers.MARGIN_ASSET, ChangeCause.InsurancePayment, payment, 0);
         return payment;
     }
 

@@ -53,7 +53,8 @@ final class Trading {
         order.reduceOnly = request.reduceOnly() == Flag.Yes;
         order.display = request.displayQuantity();
 
-        instrument.checkTerms(order, price, order.open);
+        instrument.checkTerms(
+                order, price, request.orderType() == OrderType.Market ? priceAtMarket(order) : price, order.open);
         if (order.display != 0) {
             checkIceberg(order);
         }
@@ -105,7 +106,7 @@ final class Trading {
         require(order.instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
         long price = request.price();
         long total = request.quantity();
-        order.instrument.checkTerms(order, price, total);
+        order.instrument.checkTerms(order, price, price, total);
         require(order.display == 0 || total <= ICEBERG_RATIO * order.display, RejectReason.InvalidDisplayQuantity);
         checkShownNotional(order, price);
         if (total <= order.filled) {
@@ -165,6 +166,18 @@ final class Trading {
         long widthBps =
                 closing ? Math.min(instrument.bandBps, instrument.maintenanceMarginBps / 2) : instrument.bandBps;
         return instrument.bandEdge(request.side(), widthBps);
+    }
+
+    private long priceAtMarket(Order order) {
+        Instrument book = order.instrument;
+        long price = order.crossed() == null ? book.reference : order.crossed().price;
+        if (Numbers.between(order.open, 1, book.maxQuantity)) {
+            boolean atMarket = book.down(price, order.open) < book.minNotional;
+            boolean atEdge = book.down(order.price, order.open) < book.minNotional;
+            venue.countIf(atMarket && !atEdge, Case.MARKET_ORDER_TOO_SMALL_ONLY_AT_THE_MARKET);
+            venue.countIf(atEdge && !atMarket, Case.MARKET_ORDER_TOO_SMALL_ONLY_AT_THE_EDGE);
+        }
+        return price;
     }
 
     private void checkIceberg(Order order) {

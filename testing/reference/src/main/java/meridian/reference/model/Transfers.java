@@ -2,11 +2,16 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
+import java.util.HashMap;
+import java.util.Map;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.WithdrawDecoder;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Money that enters and leaves the venue (sections 8 and 9). */
 final class Transfers {
@@ -14,33 +19,62 @@ final class Transfers {
     private static final int FEE_BALANCE = 0;
 
     private final Venue venue;
-    private final LongHashSet references = new LongHashSet();
+    private final Outputs outputs;
+    private final Map<Long, Contents> contentsByReference = new Long2ObjectHashMap<>();
+    private final Map<Appearance, Long> referencesByAppearance = new HashMap<>();
 
-    Transfers(Venue venue) {
+    private record Contents(int template, int accountId, int assetId, long amount) {}
+
+    private record Appearance(Contents contents, String skeleton) {}
+
+    Transfers(Venue venue, Outputs outputs) {
         this.venue = venue;
+        this.outputs = outputs;
     }
 
     void deposit(DepositDecoder request) {
-        checkReference(request.reference());
+        Reference reference = Reference.of(request.reference(), request::referenceText);
+        Contents contents =
+                new Contents(request.sbeTemplateId(), request.accountId(), request.assetId(), request.amount());
+        checkReference(reference, contents);
         Account account = venue.account(request.accountId());
         addSupply(venue.asset(request.assetId()), request.amount());
         venue.credit(account, request.assetId(), request.amount());
-        remember(request.reference());
+        outputs.balanceChanged(account, request.assetId(), ChangeCause.Deposit, request.amount(), reference.number());
+        remember(reference, contents);
     }
 
     void fundInsurance(FundInsuranceDecoder request) {
-        checkReference(request.reference());
+        Reference reference = Reference.of(request.reference(), request::referenceText);
+        Contents contents = new Contents(request.sbeTemplateId(), 0, 0, request.amount());
+        checkReference(reference, contents);
         addSupply(venue.asset(Numbers.MARGIN_ASSET), request.amount());
         venue.insuranceFund += request.amount();
-        remember(request.reference());
+        remember(reference, contents);
+    }
+
+    void freeze(FreezeWithdrawalsDecoder request) {
+        Account account = request.accountId() == 0 ? null : venue.account(request.accountId());
+        require(Numbers.isKnown(request.frozen()), RejectReason.InvalidField);
+        if (account == null) {
+            venue.withdrawalsFrozen = request.frozen() == Flag.Yes;
+        } else {
+            account.withdrawalsFrozen = request.frozen() == Flag.Yes;
+        }
     }
 
     void withdraw(WithdrawDecoder request) {
-        checkReference(request.reference());
+        Reference reference = Reference.of(request.reference(), request::referenceText);
+        Contents contents =
+                new Contents(request.sbeTemplateId(), request.accountId(), request.assetId(), request.amount());
+        checkReference(reference, contents);
         Account account = request.accountId() == FEE_BALANCE ? null : venue.account(request.accountId());
         Asset asset = venue.asset(request.assetId());
         long amount = request.amount();
         require(amount > 0, RejectReason.InvalidField);
+        require(
+                !venue.withdrawalsFrozen && (account == null || !account.withdrawalsFrozen),
+                RejectReason.WithdrawalsFrozen);
         if (account != null && asset.id == Numbers.MARGIN_ASSET) {
             venue.check(!account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_WITHDRAWAL);
         }
@@ -58,19 +92,36 @@ final class Transfers {
             asset.fees -= amount;
         } else {
             venue.credit(account, asset.id, -amount);
+            outputs.balanceChanged(account, asset.id, ChangeCause.Withdrawal, -amount, reference.number());
         }
-        remember(request.reference());
+        remember(reference, contents);
     }
 
-    private void checkReference(long reference) {
-        require(reference > 0, RejectReason.InvalidField);
-        require(!references.contains(reference), RejectReason.DuplicateReference);
-        venue.memory.check(counts -> counts.transfers++);
+    private void checkReference(Reference reference, Contents contents) {
+        venue.countIf(reference.hasText() && !reference.isValid(), Case.REFERENCE_TEXT_REFUSED);
+        require(reference.isValid(), RejectReason.InvalidField);
+        Contents earlier = contentsByReference.get(reference.number());
+        require(!contents.equals(earlier), RejectReason.DuplicateReference);
+        require(earlier == null, RejectReason.ReferenceConflict);
+        Long similar = referencesByAppearance.get(new Appearance(contents, reference.skeleton()));
+        if (reference.hasText() && similar != null) {
+            throw new Rejection(RejectReason.SimilarReference, similar);
+        }
+        venue.memory.check(counts -> count(counts, reference));
     }
 
-    private void remember(long reference) {
-        references.add(reference);
-        venue.memory.apply(counts -> counts.transfers++);
+    private void remember(Reference reference, Contents contents) {
+        contentsByReference.put(reference.number(), contents);
+        if (reference.hasText()) {
+            venue.count(Case.TRANSFER_WITH_TEXT);
+            referencesByAppearance.put(new Appearance(contents, reference.skeleton()), reference.number());
+        }
+        venue.memory.apply(counts -> count(counts, reference));
+    }
+
+    private static void count(Memory.Counts counts, Reference reference) {
+        counts.transfers++;
+        counts.transferTexts += reference.hasText() ? 1 : 0;
     }
 
     private static void addSupply(Asset asset, long amount) {

@@ -29,6 +29,7 @@ final class Venue {
     int capacity = 2_000_000;
     int openOrders;
     int highestAccountId;
+    boolean withdrawalsFrozen;
     long insuranceFund;
     /** The sum of the balances in the margin asset that are below 0. */
     long negativeBalances;

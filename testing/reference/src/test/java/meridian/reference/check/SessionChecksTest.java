@@ -3,12 +3,13 @@ package meridian.reference.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -42,9 +43,11 @@ class SessionChecksTest extends PlantedBugs {
         assertThat(verdict.fills())
                 .isEqualTo(Messages.read(new OrderFilledDecoder(), lastFill.message)
                         .executionId());
-        int shortfalls = run.all(Run::onlyTellsOfShortfall).size();
+        List<Seen> originals = run.all(event -> event.template() == LiquidatedDecoder.TEMPLATE_ID
+                && Messages.read(new LiquidatedDecoder(), event.message).isCopy() == Flag.No);
+        long shortfalls = originals.stream().filter(Run::onlyTellsOfShortfall).count();
         assertThat(shortfalls).isPositive();
-        assertThat(verdict.liquidations()).isPositive().isEqualTo(count(LiquidatedDecoder.TEMPLATE_ID) - shortfalls);
+        assertThat(verdict.liquidations()).isPositive().isEqualTo(originals.size() - shortfalls);
         assertThat(verdict.shed()).isPositive().isEqualTo(count(RejectedDecoder.TEMPLATE_ID) - verdict.rejected());
     }
 
@@ -277,25 +280,13 @@ class SessionChecksTest extends PlantedBugs {
 
     @Test
     void aLateCancelIsExcusedOnlyForASessionOverItsRateLimit() throws IOException {
-        Predicate<Seen> cancelled = event -> event.template() == OrderCancelledDecoder.TEMPLATE_ID
-                && Messages.outcomeOf(event.message) != 0
-                && requestOf(event).template() == CancelOrderDecoder.TEMPLATE_ID;
-        List<Seen> cancels = run.all(cancelled);
-        Seen limited = run.last(event -> event.template() == RejectedDecoder.TEMPLATE_ID
-                && Messages.read(new RejectedDecoder(), event.message).reason() == RejectReason.RateLimit
-                && event.sequence < RECORDS / 2
-                && cancels.stream()
-                        .anyMatch(cancel -> cancel.party == event.party && cancel.sequence > event.sequence));
-        run.all(event -> event.party == limited.party && event.sequence > limited.sequence && cancelled.test(event))
-                        .get(0)
-                        .timeNanos +=
-                5 * SECOND;
+        while (firstCancelled(true) == null) {
+            run.upTo(run.sequence.size() + 1_000);
+        }
+        firstCancelled(true).timeNanos += 5 * SECOND;
         expectNothingWrong();
 
-        run.all(event -> event.party != limited.party && event.sequence < 500 && cancelled.test(event))
-                        .get(0)
-                        .timeNanos +=
-                5 * SECOND;
+        firstCancelled(false).timeNanos += 5 * SECOND;
         expect(Kind.LATE_OUTCOME, "OrderCancelled");
     }
 
@@ -330,6 +321,23 @@ class SessionChecksTest extends PlantedBugs {
             replace.quantity(quantity);
         }
         return order;
+    }
+
+    /** The first outcome of a cancel whose session has, or has not, been over its rate limit in the 2 s before. */
+    private Seen firstCancelled(boolean overLimit) {
+        Map<Integer, Long> refusedNanos = new HashMap<>();
+        for (Seen event : run.events) {
+            if (event.template() == RejectedDecoder.TEMPLATE_ID
+                    && Messages.read(new RejectedDecoder(), event.message).reason() == RejectReason.RateLimit) {
+                refusedNanos.put(event.party, event.timeNanos);
+            } else if (event.template() == OrderCancelledDecoder.TEMPLATE_ID
+                    && Messages.outcomeOf(event.message) != 0
+                    && overLimit == (event.timeNanos - refusedNanos.getOrDefault(event.party, 0L) <= 2 * SECOND)
+                    && requestOf(event).template() == CancelOrderDecoder.TEMPLATE_ID) {
+                return event;
+            }
+        }
+        return null;
     }
 
     private static UnsafeBuffer shed(long id) {

@@ -28,9 +28,10 @@ public final class AccountCommand extends TraderCommand {
 
     private void print(AccountStatement account, Catalogue catalogue) {
         out().printf(
-                        "Account %d%s, %d open orders, as of sequence %d%n%n",
+                        "Account %d%s%s, %d open orders, as of sequence %d%n%n",
                         account.accountId(),
                         account.blocked() ? " (BLOCKED)" : "",
+                        account.withdrawalsFrozen() ? " (WITHDRAWALS FROZEN)" : "",
                         account.openOrders(),
                         account.sequence());
         Table balances = new Table(">BALANCE", ">HELD FOR ORDERS");

@@ -74,6 +74,12 @@ public final class AccountCommands {
                         "Its resting orders on perpetuals hold enough to stand through such a move of the mark. Default: ${DEFAULT-VALUE}.")
         private int firmBps;
 
+        @Option(
+                names = "--orders-only",
+                description =
+                        "Tell it only of its own orders, and not of its account's transfers and liquidations. An account can have 64 enabled sessions without this.")
+        private boolean ordersOnly;
+
         @Override
         public Integer call() {
             String password = Credential.newPassword();
@@ -87,7 +93,8 @@ public final class AccountCommands {
                             ordersPerSecond,
                             burst,
                             credential,
-                            firmBps));
+                            firmBps,
+                            ordersOnly));
             out().printf(
                             "Opened session %d; its password is in %s (%s).%n",
                             newSessionId, venue().passwords().file(), outcome);
@@ -126,7 +133,9 @@ public final class AccountCommands {
         }
     }
 
-    @Command(name = "kill-switch", description = "Cancel all of an account's orders and refuse new ones.")
+    @Command(
+            name = "kill-switch",
+            description = "Cancel all of an account's orders and refuse new ones. It stops no withdrawal.")
     public static final class KillSwitch extends OperatorCommand {
         @Parameters(paramLabel = "ACCOUNT", description = "The account's number.")
         private int accountId;
@@ -137,7 +146,11 @@ public final class AccountCommands {
         @Override
         public Integer call() {
             return request(
-                    "Account " + accountId + (release ? " may trade again" : " is blocked"),
+                    "Account " + accountId
+                            + (release
+                                    ? " may trade again. This ends no freeze on its withdrawals"
+                                    : " is blocked from trading. This stops no withdrawal: for that, run 'meridian freeze "
+                                            + accountId + "'"),
                     operator -> operator.blockAccount(accountId, !release));
         }
     }

@@ -1,23 +1,64 @@
 package meridian.operator.cli.venue;
 
+import static meridian.operator.venue.Catalogue.money;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import meridian.client.Decimals;
 import meridian.client.OperatorClient;
 import meridian.client.References;
+import meridian.client.RejectedException;
 import meridian.client.Response;
+import meridian.client.SessionException;
+import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Asset;
+import meridian.client.query.Transfer;
+import meridian.client.query.VenueState;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
+import meridian.operator.cli.Table;
 import meridian.operator.venue.Catalogue;
+import meridian.operator.venue.Venue;
+import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TransferKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Money entering and leaving the venue. */
 public final class MoneyCommands {
+    private static final String MIGRATED =
+            "a transfer from before the venue was migrated, whose contents were not kept";
+
     private MoneyCommands() {}
+
+    /** In words. It has seen every transfer that was confirmed before the call. */
+    private static Optional<String> find(Venue venue, long reference) {
+        long now = venue.presentSequence();
+        return venue.query(client -> client.atLeast(now)
+                .transfer(reference)
+                .map(transfer -> describe(transfer, new Catalogue(client.reference()))));
+    }
+
+    private static String describe(Transfer transfer, Catalogue catalogue) {
+        if (transfer.kind() == TransferKind.Unknown) {
+            return MIGRATED;
+        }
+        String money = catalogue.money(transfer.assetId(), transfer.amount());
+        String contents = switch (transfer.kind()) {
+            case Deposit -> "a deposit of " + money + " to account " + transfer.accountId();
+            case Withdrawal -> "a withdrawal of " + money + " from account " + transfer.accountId();
+            default -> "a payment of " + money + " to the insurance fund";
+        };
+        return contents + ", made by session " + transfer.sessionId() + " at "
+                + Instant.EPOCH.plusNanos(transfer.timeNanos()).truncatedTo(ChronoUnit.SECONDS) + " (sequence "
+                + transfer.sequence() + ")";
+    }
 
     abstract static class MoneyCommand extends OperatorCommand {
         @Option(
@@ -28,18 +69,46 @@ public final class MoneyCommands {
                         "The transfer's own number or ASCII text, such as the bank's. A repeat of it moves nothing.")
         private String reference;
 
-        /** A repeat fails, since the venue cannot tell whether the earlier transfer was this one or a mistake. */
-        int move(String achievement, BiFunction<OperatorClient, Long, CompletableFuture<Response.Done>> transfer) {
+        /** Even a true repeat fails, so that a script does not pay out a second time. */
+        int move(String achievement, BiFunction<OperatorClient, String, CompletableFuture<Response.Done>> transfer) {
             long number = References.of(reference);
-            return request(
-                    achievement,
-                    operator -> transfer.apply(operator, number),
-                    Map.of(
-                            RejectReason.DuplicateReference,
-                            "nothing was moved: a transfer with the reference '" + reference
-                                    + "' has already been carried out",
-                            RejectReason.VenueShortfall,
-                            "nothing was moved: the venue must first cover its losses. See docs/runbooks/negative-insurance-fund.md"));
+            try {
+                return request(
+                        achievement,
+                        operator -> transfer.apply(operator, reference),
+                        Map.of(
+                                RejectReason.DuplicateReference,
+                                "nothing was moved: this very transfer with the reference '" + reference
+                                        + "' has already been carried out",
+                                RejectReason.ReferenceContentsUnknown,
+                                "nothing was moved: the reference '" + reference + "' was used for " + MIGRATED
+                                        + ". Only your own records can tell whether it was this one",
+                                RejectReason.WithdrawalsFrozen,
+                                "nothing was moved: withdrawals are frozen, for this account or for all. See 'meridian freeze --help'",
+                                RejectReason.VenueShortfall,
+                                "nothing was moved: the venue must first cover its losses. See docs/runbooks/negative-insurance-fund.md"));
+            } catch (RejectedException e) {
+                throw switch (e.rejection().reason()) {
+                    case ReferenceConflict ->
+                        new OperatorException("this transfer has NOT been carried out: the reference '" + reference
+                                + "' belongs to another" + lookUp(number) + " [ReferenceConflict]");
+                    case SimilarReference ->
+                        new OperatorException(
+                                "nothing was moved: the same transfer has been carried out under a reference that looks like '"
+                                        + reference + "'" + lookUp(e.rejection().detail())
+                                        + ". If this is a second one, give it a reference that differs in more than case, punctuation or leading zeros [SimilarReference]");
+                    default -> e;
+                };
+            }
+        }
+
+        /** The rejection must be shown even while no query is answered. */
+        private String lookUp(long number) {
+            try {
+                return find(venue(), number).map(transfer -> ", " + transfer).orElse("");
+            } catch (QueryException | SessionException | OperatorException unanswered) {
+                return "";
+            }
         }
     }
 
@@ -70,7 +139,7 @@ public final class MoneyCommands {
         @Override
         int move(Asset asset, long atoms) {
             return move(
-                    "Deposited " + amount + " " + asset.symbol() + " to account " + accountId,
+                    "Deposited " + money(asset, atoms) + " to account " + accountId,
                     (operator, reference) -> operator.deposit(accountId, asset.id(), atoms, reference));
         }
     }
@@ -80,7 +149,7 @@ public final class MoneyCommands {
         @Override
         int move(Asset asset, long atoms) {
             return move(
-                    "Withdrew " + amount + " " + asset.symbol() + " from account " + accountId,
+                    "Withdrew " + money(asset, atoms) + " from account " + accountId,
                     (operator, reference) -> operator.withdraw(accountId, asset.id(), atoms, reference));
         }
     }
@@ -95,8 +164,84 @@ public final class MoneyCommands {
             Asset asset = Catalogue.lookUp(venue(), listed -> listed.asset(Integer.toString(Catalogue.MARGIN_ASSET)));
             long atoms = Decimals.parse(amount, asset.decimals());
             return move(
-                    "Added " + amount + " " + asset.symbol() + " to the insurance fund",
+                    "Added " + money(asset, atoms) + " to the insurance fund",
                     (operator, reference) -> operator.fundInsurance(atoms, reference));
+        }
+    }
+
+    @Command(name = "reference", description = "Show what a transfer's reference did. It fails if that is unused.")
+    public static final class Reference extends OperatorCommand {
+        @Parameters(paramLabel = "TEXT", description = "Exactly as it was given to --reference.")
+        private String text;
+
+        @Option(names = "--number", description = "TEXT is the number that a response or a drop copy shows.")
+        private boolean isNumber;
+
+        @Override
+        public Integer call() {
+            // Unchecked, since older releases carried out transfers under references that are refused now.
+            long number = isNumber ? Decimals.parse(text, 0) : ReferenceText.number(text);
+            String transfer = find(venue(), number)
+                    .orElseThrow(() -> new OperatorException(
+                            "no transfer with the reference '" + text + "' has been carried out"));
+            out().println("'" + text + "' was used for " + transfer + ".");
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "freeze",
+            description = "Refuse withdrawals from an account, or from all. Trading and deposits go on.")
+    public static final class Freeze extends OperatorCommand {
+        private static final int WHOLE_VENUE = 0;
+
+        @Parameters(arity = "0..1", paramLabel = "ACCOUNT", description = "The account's number.")
+        private int accountId = WHOLE_VENUE;
+
+        @Option(
+                names = "--all",
+                description = "Every account, and the venue's fees. Releasing this leaves an account's own freeze.")
+        private boolean all;
+
+        @Option(names = "--release", description = "End the freeze.")
+        private boolean release;
+
+        @Override
+        public Integer call() {
+            if (all != (accountId == WHOLE_VENUE)) {
+                throw new OperatorException("give either an account's number or --all");
+            }
+            String whose = all ? "the whole venue" : "account " + accountId;
+            return request(
+                    release
+                            ? "The freeze on withdrawals from " + whose + " has ended"
+                            : "Withdrawals from " + whose + " are frozen. This stops no trading",
+                    operator -> operator.freezeWithdrawals(accountId, !release));
+        }
+    }
+
+    @Command(name = "treasury", description = "Show the venue's fee balances and its insurance fund.")
+    public static final class Treasury extends OperatorCommand {
+        @Override
+        public Integer call() {
+            return venue().query(client -> {
+                print(client.venue(), new Catalogue(client.reference()));
+                return 0;
+            });
+        }
+
+        private void print(VenueState state, Catalogue catalogue) {
+            out().printf(
+                            "The venue%s, as of sequence %d%n%n",
+                            state.withdrawalsFrozen() ? " (ALL WITHDRAWALS FROZEN)" : "", state.sequence());
+            Table table = new Table("HELD AS", ">BALANCE");
+            for (Asset asset : catalogue.reference().assets()) {
+                if (asset.id() == Catalogue.MARGIN_ASSET) {
+                    table.row("Insurance fund", money(asset, state.insuranceFund()));
+                }
+                table.row("Fees", money(asset, state.fees().getOrDefault(asset.id(), 0L)));
+            }
+            table.print(out());
         }
     }
 }

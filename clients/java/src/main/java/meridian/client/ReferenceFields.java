@@ -1,0 +1,27 @@
+package meridian.client;
+
+import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** A transfer's reference as it is sent: a number with an empty text, or a text with the number 0. */
+record ReferenceFields(long number, String text) {
+    private static final int TEXT_BYTES = DepositEncoder.referenceTextLength();
+
+    static ReferenceFields of(long number) {
+        return new ReferenceFields(number, "");
+    }
+
+    /** A text that is too long for its field goes as its number. */
+    static ReferenceFields of(String text) {
+        long number = References.of(text);
+        return text.length() > TEXT_BYTES ? of(number) : new ReferenceFields(0, text);
+    }
+
+    /** The text is the last field, and a request costs allowance by its length. */
+    void leaveOutEmptyText(MessageEncoderFlyweight transfer) {
+        if (text.isEmpty()) {
+            new MessageHeaderEncoder().wrap(transfer.buffer(), 0).blockLength(transfer.sbeBlockLength() - TEXT_BYTES);
+        }
+    }
+}

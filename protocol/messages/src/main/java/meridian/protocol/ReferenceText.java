@@ -1,0 +1,52 @@
+package meridian.protocol;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** What a bank or a chain calls a transfer: see section 9 of docs/rules.md. */
+public final class ReferenceText {
+    private static final Pattern PRINTABLE = Pattern.compile("[ -~]+");
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
+    private static final Pattern DECORATION = Pattern.compile("^0X|\\.0+$|[^0-9A-Z]");
+    private static final Pattern LEADING_ZEROS = Pattern.compile("^0+");
+
+    private ReferenceText() {}
+
+    /** Why the text cannot be a reference, or null if it can. */
+    public static String flaw(String text) {
+        if (text.isBlank()) {
+            return "cannot be blank";
+        }
+        // Other letters reach a program as different text under different locales, or composed in different ways.
+        if (!PRINTABLE.matcher(text).matches()) {
+            return "must be printable ASCII";
+        }
+        // Trimming would pay again for a transfer that has been carried out under the number of the untrimmed text.
+        return text.startsWith(" ") || text.endsWith(" ") ? "cannot begin or end with a blank" : null;
+    }
+
+    /** The number that any text stands for. The chance that it meets one of ten million others is 10^-12. */
+    public static long number(String text) {
+        if (PLAIN_NUMBER.matcher(text).matches()) {
+            return Long.parseLong(text);
+        }
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
+            return Math.max(1, ByteBuffer.wrap(digest).getLong() & Long.MAX_VALUE);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    /** What is left of a text however a person or a spreadsheet has copied it. */
+    public static String skeleton(String text) {
+        String bare = DECORATION.matcher(text.toUpperCase(Locale.ROOT)).replaceAll("");
+        return LEADING_ZEROS
+                .matcher(bare.replace('O', '0').replace('I', '1').replace('L', '1'))
+                .replaceFirst("");
+    }
+}
