@@ -180,8 +180,8 @@ class KeyRightsTest {
                 "sequencer: greet Raft as the sequencer",
                 sequencer.extraAddress(),
                 frame(PeerFrame.Type.GREETING.ordinal(), PeerFrame.BODY + 16, PeerFrame.BODY, sequencer.id()));
-        ask("witness: list snapshots", witness.peerAddress(), frame(0, 17, 1, 0));
-        ask("snapshotter: list snapshots", risk.peerAddress(), frame(0, 17, 1, 0));
+        ask("witness: list snapshots", witness.peerAddress(), frame(0, 18, 1, 0));
+        ask("snapshotter: list snapshots", risk.peerAddress(), frame(0, 18, 1, 0));
         ask("snapshotter: open the archive of output", risk.extraAddress());
         role("gateway: ask as the front end's desk", witness.serviceAddress(NodeRole.GATEWAY), frontEndId);
         role("marketdata: ask", witness.serviceAddress(NodeRole.MARKETDATA), 0);
