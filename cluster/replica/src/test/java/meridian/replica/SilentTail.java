@@ -1,7 +1,9 @@
 package meridian.replica;
 
+import java.util.Optional;
 import meridian.protocol.RecordHandler;
 import meridian.stream.StreamTail;
+import meridian.stream.block.Timelines;
 
 /** A stream with nothing in it, for tests to fill in what they need. */
 class SilentTail implements StreamTail {
@@ -41,4 +43,14 @@ class SilentTail implements StreamTail {
 
     @Override
     public void close() {}
+
+    @Override
+    public Optional<Timelines> timelines() {
+        return Optional.empty();
+    }
+
+    @Override
+    public long timelineAt(long sequence) {
+        return Timelines.NO_ID;
+    }
 }

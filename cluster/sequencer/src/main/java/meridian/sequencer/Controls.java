@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import meridian.platform.Admin;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -18,6 +20,7 @@ import meridian.sequencer.consensus.Consensus;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.rejoin.Position;
+import meridian.stream.block.Timelines;
 
 /** What a sequencer shows and offers on its admin port. */
 record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier) {
@@ -46,6 +49,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 "1 while a restart of this process would not need the other sequencers",
                 () -> raft.isSealed() ? 1 : 0);
         admin.fact("log_ends_at", () -> consensus.logEndSequence().orElse(-1L));
+        admin.fact("timeline", () -> Timelines.nameOf(applier.timelines().currentId()));
         admin.fact("members", this::memberNames);
         admin.readiness("consensus", consensus::whyNotServing);
         admin.readiness("stream", applier::whyNotReady);
@@ -102,8 +106,13 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
 
     private Object putBack(Map<String, String> parameters) throws IOException {
         String reason = required(parameters, "reason");
-        logDecision("put-back, " + reason);
-        long sequence = consensus.putBack();
+        String lost = parameters.getOrDefault("lost", "");
+        Set<NodeConfig> lostRelays = Arrays.stream(lost.split(","))
+                .filter(name -> !name.isBlank())
+                .map(name -> named(name.strip(), NodeRole.RELAY))
+                .collect(Collectors.toSet());
+        logDecision("put-back, " + (lostRelays.isEmpty() ? "" : "without " + lost + ", ") + reason);
+        long sequence = consensus.putBack(lostRelays);
         node.admin().event("override", sequence, "a relay's records have been put back: " + reason);
         return Map.of("sequence", sequence);
     }
@@ -138,10 +147,15 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
     }
 
     private NodeConfig sequencer(String name) {
+        return named(name, NodeRole.SEQUENCER);
+    }
+
+    private NodeConfig named(String name, NodeRole role) {
         return node.cluster()
                 .node(name)
-                .filter(config -> config.has(NodeRole.SEQUENCER))
-                .orElseThrow(() -> new IllegalArgumentException("the cluster file has no sequencer " + name));
+                .filter(config -> config.has(role))
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the cluster file has no " + role.label() + " " + name));
     }
 
     private static String required(Map<String, String> parameters, String name) {

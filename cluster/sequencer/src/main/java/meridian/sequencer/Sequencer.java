@@ -51,7 +51,7 @@ public final class Sequencer {
                 peers,
                 guard,
                 checkpoints::newest,
-                Applied.beyond(node, checkpoints.newest(), stream),
+                Applied.beyond(checkpoints.newest(), stream),
                 streamNetwork::wakeUp);
         node.onStop(raft);
 

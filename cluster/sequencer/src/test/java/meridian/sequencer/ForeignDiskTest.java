@@ -171,12 +171,12 @@ class ForeignDiskTest {
             for (String member : members) {
                 assertThat(cluster.whyNotReady(member))
                         .doesNotContain("put-back")
-                        .contains("some disk is another cluster's");
+                        .contains("some disk is of an abandoned timeline");
             }
             for (String member : members) {
                 for (String action : List.of("/admin/put-back", "/admin/override")) {
                     assertThatThrownBy(() -> cluster.post(member, action, Map.of("reason", "status said so")))
-                            .hasMessageContaining("some disk is another cluster's");
+                            .hasMessageContaining("some disk is of an abandoned timeline");
                 }
             }
         }
@@ -197,7 +197,7 @@ class ForeignDiskTest {
             for (String member : members) {
                 cluster.start(member);
             }
-            cluster.await("the doubt", () -> cluster.whyNotReady(empty).contains("another cluster's"));
+            cluster.await("the doubt", () -> cluster.whyNotReady(empty).contains("an abandoned timeline"));
             cluster.await("the foreign log to open", () -> cluster.gauge(RESTORED, "term") > 0);
             Cluster.pause(ELECTION_MILLIS);
             cluster.crash(RESTORED);
@@ -208,7 +208,7 @@ class ForeignDiskTest {
                 new Peers(opening, network);
                 cluster.await("the doubt to end", () -> {
                     network.poll(0);
-                    return !cluster.whyNotReady(empty).contains("another cluster's");
+                    return !cluster.whyNotReady(empty).contains("an abandoned timeline");
                 });
 
                 assertThatThrownBy(() -> cluster.post(empty, "/admin/override", Map.of("reason", "two disks lost")))

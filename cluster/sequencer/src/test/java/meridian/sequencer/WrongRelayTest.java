@@ -23,7 +23,6 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay's disk has another history than the sequencers'. */
 @Timeout(180)
@@ -34,7 +33,7 @@ class WrongRelayTest {
     @TempDir
     Path directory;
 
-    /** With no checkpoint and no stream, only the origin is left to tell the histories apart. */
+    /** With no checkpoint and no stream, only the file of timelines is left to tell the histories apart. */
     @Test
     void anotherClustersRecordsAreNotPutBack() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
@@ -87,7 +86,6 @@ class WrongRelayTest {
 
     /** Its disk holds the only copy of what was confirmed. */
     @Test
-    @ExpectedToFail(value = "D30: a relay that is silent contradicts nothing", withExceptions = AssertionError.class)
     void evenIfThatRelayIsDown() throws Exception {
         try (Cluster cluster = Cluster.withTwoRelays(directory)) {
             try (LiveNode sound = LiveNode.embedded(cluster.file(), "relay-2")) {
@@ -205,8 +203,8 @@ class WrongRelayTest {
 
     private static void expectARefusalThatLosesNothing(Cluster cluster) throws Exception {
         List<String> members = List.of(SURVIVOR, "sequencer-2", "sequencer-3");
-        Path origin = cluster.directory(SURVIVOR).resolve("origin");
-        byte[] originBefore = Files.readAllBytes(origin);
+        Path timelines = cluster.directory(SURVIVOR).resolve("timelines");
+        byte[] timelinesBefore = Files.readAllBytes(timelines);
         try (LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1")) {
             Relay.start(relay);
             for (String member : members) {
@@ -219,7 +217,7 @@ class WrongRelayTest {
         }
 
         members.forEach(cluster::crash);
-        assertThat(origin).hasBinaryContent(originBefore);
+        assertThat(timelines).hasBinaryContent(timelinesBefore);
         for (String member : members) {
             cluster.start(member);
         }

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongSupplier;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -18,12 +19,15 @@ import meridian.stream.net.Feeder;
 final class Detour implements AutoCloseable {
     private final Node node;
     private final Network network;
+    private final LongSupplier timelineId;
     private final List<InetSocketAddress> relays;
 
     /** Null unless the detour is in use. */
     private Feeder feeder;
 
-    Detour(Node node, Network network) {
+    /** @param timelineId the newest that this machine knows. A relay in any other is not read */
+    Detour(Node node, Network network, LongSupplier timelineId) {
+        this.timelineId = timelineId;
         this.node = node;
         this.network = network;
         relays = new ArrayList<>(node.cluster().nodes(NodeRole.RELAY).stream()
@@ -36,7 +40,11 @@ final class Detour implements AutoCloseable {
     /** Does nothing if no other machine has a relay. */
     void open(long sequence) {
         if (feeder == null && !relays.isEmpty()) {
-            feeder = Feeder.ofVouchedRelays(node.clock(), network, relays);
+            feeder = new Feeder(
+                    node.clock(),
+                    network,
+                    relays,
+                    relay -> relay.isConfirmed() && relay.timelines().currentId() == timelineId.getAsLong());
             node.admin().event("stream_detour", sequence, "this machine's relays are far behind; reading another's");
         }
     }
@@ -64,7 +72,7 @@ final class Detour implements AutoCloseable {
         feeder.distrust(node.clock().nanoTime());
     }
 
-    /** The newest number that the other machines' vouched relays are known to have, or 0. */
+    /** The newest number that the other machines' confirmed relays are known to have, or 0. */
     long head() {
         return feeder == null ? 0 : feeder.head(node.clock().nanoTime());
     }

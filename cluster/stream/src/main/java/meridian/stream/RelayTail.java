@@ -2,6 +2,7 @@ package meridian.stream;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
@@ -11,6 +12,7 @@ import meridian.platform.net.Network;
 import meridian.protocol.RecordHandler;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
+import meridian.stream.block.Timelines;
 import meridian.stream.net.RelayConnection;
 import meridian.stream.net.Source;
 import meridian.stream.relay.LocalRelay;
@@ -51,6 +53,10 @@ public final class RelayTail implements StreamTail {
     private boolean chained;
     private long openFirstSequence;
     private long lastDigest;
+    private Timelines timelines = Timelines.NONE;
+    /** That of the last block opened since a seek. */
+    private long openTimelineId = Timelines.NO_ID;
+
     private boolean forkReported;
     private long head;
     private long upkeepNanos;
@@ -73,7 +79,7 @@ public final class RelayTail implements StreamTail {
         }
         this.relays = local.toArray(LocalRelay[]::new);
         this.connections = all.toArray(RelayConnection[]::new);
-        this.detour = new Detour(node, network);
+        this.detour = new Detour(node, network, () -> timelines.currentId());
         this.upkeepNanos = nowNanos - UPKEEP_NANOS;
     }
 
@@ -83,6 +89,7 @@ public final class RelayTail implements StreamTail {
             throw new IllegalArgumentException("numbers start at 1, not " + sequence);
         }
         records.moveTo(sequence);
+        openTimelineId = Timelines.NO_ID;
         chained = false;
         rewound = false;
         resumed = false;
@@ -102,6 +109,46 @@ public final class RelayTail implements StreamTail {
     @Override
     public long digestAt(long sequence) {
         return recent.at(sequence);
+    }
+
+    @Override
+    public Optional<Timelines> timelines() {
+        if (isInTouch()) {
+            learnTimelines();
+            for (LocalRelay relay : relays) {
+                if (relay.isCurrent() && relay.timelines().currentId() == timelines.currentId()) {
+                    return Optional.of(timelines);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public long timelineAt(long sequence) {
+        return timelines.idAt(sequence);
+    }
+
+    /** A relay that is dead or cut off may be out of date, so it can add timelines, but take none away. */
+    private void learnTimelines() {
+        for (LocalRelay relay : relays) {
+            if (relay.isConfirmed() && relay.timelines().currentId() != timelines.currentId()) {
+                Timelines told = relay.timelines();
+                if (told.continues(timelines) || (relay.isCurrent() && !timelines.continues(told))) {
+                    timelines = told;
+                    haltIfAbandoned();
+                }
+            }
+        }
+    }
+
+    /** Its state, its files and what its roles keep all rest on those records. Only a start judges them afresh. */
+    private void haltIfAbandoned() {
+        if (openTimelineId != Timelines.NO_ID
+                && timelines.judge(openTimelineId, openFirstSequence) == Verdict.OTHER_HISTORY) {
+            node.halt("it has applied records up to " + (records.nextSequence() - 1)
+                    + " that the venue has given up, which is now in " + timelines + ". Start it again");
+        }
     }
 
     /**
@@ -195,7 +242,7 @@ public final class RelayTail implements StreamTail {
     /** A relay's disk may be of another history even if its next block follows on, as every first block does. */
     private boolean openFrom(LocalRelay relay, long sequence) {
         if (followsOn(sequence)) {
-            return relay.isVouchedFor() && openIfChained(sequence);
+            return relay.isConfirmed() && openIfChained(sequence);
         }
         if (!passedOver.contains(relay)) {
             passedOver.add(relay);
@@ -214,8 +261,15 @@ public final class RelayTail implements StreamTail {
         return fits || !chained;
     }
 
+    private boolean isAdmitted() {
+        if (block.timelineId() != timelines.currentId()) {
+            learnTimelines();
+        }
+        return timelines.admits(block);
+    }
+
     private boolean openIfChained(long sequence) {
-        if (!followsOn(sequence)) {
+        if (!followsOn(sequence) || !isAdmitted()) {
             return false;
         }
         chained = true;
@@ -224,6 +278,7 @@ public final class RelayTail implements StreamTail {
         passedOver.clear();
         recent.add(block);
         openFirstSequence = block.firstSequence();
+        openTimelineId = timelines.idAt(openFirstSequence);
         lastDigest = block.digest();
         opened.addLong(openFirstSequence);
         opened.addLong(lastDigest);
@@ -237,7 +292,7 @@ public final class RelayTail implements StreamTail {
             // Nothing vouches for this number, so it is never kept longer than a relay says it.
             head = detour.head();
             for (LocalRelay relay : relays) {
-                head = Math.max(head, relay.head());
+                head = isOutdated(relay) ? head : Math.max(head, relay.head());
             }
         }
         return head;
@@ -261,9 +316,14 @@ public final class RelayTail implements StreamTail {
     private long newestLocalSequence() {
         long newest = 0;
         for (LocalRelay relay : relays) {
-            newest = Math.max(newest, relay.lastSequence());
+            newest = isOutdated(relay) ? newest : Math.max(newest, relay.lastSequence());
         }
         return newest;
+    }
+
+    /** Whether another relay knows of a later timeline. This one's last records may then have been given up. */
+    private boolean isOutdated(LocalRelay relay) {
+        return relay.isConfirmed() && relay.timelines().currentId() != timelines.currentId();
     }
 
     @Override
@@ -292,6 +352,7 @@ public final class RelayTail implements StreamTail {
             for (LocalRelay relay : relays) {
                 relay.upkeep();
             }
+            learnTimelines();
             for (RelayConnection connection : connections) {
                 connection.upkeep(nowNanos);
             }

@@ -1,6 +1,8 @@
 package meridian.stream;
 
+import java.util.Optional;
 import meridian.protocol.RecordHandler;
+import meridian.stream.block.Timelines;
 
 /**
  * A replica's view of the sequence through the relays of its machine. It moves to another relay when one stalls, and
@@ -15,6 +17,12 @@ public interface StreamTail extends AutoCloseable {
 
     /** Of the block that holds a record. That must be one that was lately handed over, or the one before the first of those. */
     long digestAt(long sequence);
+
+    /** The venue's timelines. Empty unless a running relay of this machine has a majority's word for them now. */
+    Optional<Timelines> timelines();
+
+    /** The timeline of a record that has been handed over, or of any before it. */
+    long timelineAt(long sequence);
 
     /** Goes back to a record that the last {@link #poll} handed over. Unlike a seek, it holds on to the history read so far. */
     default void rewind(long sequence) {

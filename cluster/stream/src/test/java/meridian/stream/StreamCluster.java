@@ -16,6 +16,7 @@ import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
@@ -36,6 +37,7 @@ public final class StreamCluster implements AutoCloseable {
     private final Network network;
     private final StreamTail tail;
     private History.Checker checker = new History.Checker(1);
+    private Timelines timelines = History.TIMELINES;
     private long committed;
     private long retainFrom;
 
@@ -89,8 +91,8 @@ public final class StreamCluster implements AutoCloseable {
             List<Integer> everybody = config.nodes(NodeRole.SEQUENCER).stream()
                     .map(NodeConfig::id)
                     .toList();
-            Standing standing =
-                    standings.getOrDefault(name, new Standing.Fixed(everybody, 0, name.equals("sequencer-1")));
+            Standing standing = standings.getOrDefault(
+                    name, new Standing.Fixed(everybody, 0, name.equals("sequencer-1"), timelines));
             node.run("stream", serving, new StreamServer(node, serving, log, standing));
         }
     }
@@ -99,7 +101,7 @@ public final class StreamCluster implements AutoCloseable {
     public void report(List<Integer> voters, long index, String... names) {
         for (String name : names) {
             stop(name);
-            standings.put(name, new Standing.Fixed(voters, index, false));
+            standings.put(name, new Standing.Fixed(voters, index, false, timelines));
             start(name);
         }
     }
@@ -120,16 +122,31 @@ public final class StreamCluster implements AutoCloseable {
             if (afterSequence > 0) {
                 foreign.restartAfter(afterSequence, 7);
             }
-            foreign.append(History.block(afterSequence + 1, foreign.lastDigest(), 0, 1));
-            History.extend(foreign, lastSequence, 0);
+            History.extendAsForeign(foreign, lastSequence);
         }
         start(relay);
+    }
+
+    /** Restarts every sequencer in a new timeline, whose parent ends at this number. Whatever lay beyond is given up. */
+    public void beginTimelineAfter(long sequence) {
+        List<String> sequencers =
+                config.nodes(NodeRole.SEQUENCER).stream().map(NodeConfig::name).toList();
+        sequencers.forEach(this::stop);
+        timelines = timelines.then(timelines.currentId() + 1, sequence + 1, sequence / History.BLOCK_RECORDS);
+        committed = sequence;
+        for (String name : sequencers) {
+            try (var node = LiveNode.embedded(config, name);
+                    StreamLog log = StreamLog.open(node)) {
+                log.truncateAfter(sequence);
+            }
+            start(name);
+        }
     }
 
     /** Every running sequencer applies this many more records. */
     public void commit(long records) {
         committed += records;
-        logs.values().forEach(log -> History.extend(log, committed, retainFrom));
+        logs.values().forEach(log -> History.extend(log, committed, retainFrom, timelines));
     }
 
     /** The sequencer gets its next block wrong, and so every digest after it. */

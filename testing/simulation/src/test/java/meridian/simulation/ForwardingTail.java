@@ -1,7 +1,9 @@
 package meridian.simulation;
 
+import java.util.Optional;
 import meridian.protocol.RecordHandler;
 import meridian.stream.StreamTail;
+import meridian.stream.block.Timelines;
 
 /** For tails that change only how records are handed over. */
 abstract class ForwardingTail implements StreamTail {
@@ -59,5 +61,15 @@ abstract class ForwardingTail implements StreamTail {
     @Override
     public void close() {
         tail.close();
+    }
+
+    @Override
+    public Optional<Timelines> timelines() {
+        return tail.timelines();
+    }
+
+    @Override
+    public long timelineAt(long sequence) {
+        return tail.timelineAt(sequence);
     }
 }

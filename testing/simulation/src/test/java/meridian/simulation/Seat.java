@@ -29,6 +29,7 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     private long appendedIndex;
     private long writtenIndex;
     private int leaderId;
+    private long heardTerm;
     private boolean wiped;
     private boolean inTimeline;
     private TimelineStart timelineToBegin;
@@ -102,6 +103,7 @@ public final class Seat implements ReplicatedLog, CommittedLog {
 
     void hearFrom(Seat leader, long term, long leadersCommittedIndex) {
         leaderId = leader.id();
+        heardTerm = term;
         if (leadingTerm != term) {
             stepDown();
         }
@@ -196,6 +198,11 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     @Override
     public boolean isTrusted() {
         return true;
+    }
+
+    @Override
+    public long term() {
+        return heardTerm;
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
@@ -47,6 +48,7 @@ public final class Past implements AutoCloseable {
     private record Snapshot(long sequence, NodeConfig holder) {}
 
     private final Cluster cluster;
+    private List<InetSocketAddress> relays;
     private final Network network;
     private final PeerClient peers;
 
@@ -77,18 +79,24 @@ public final class Past implements AutoCloseable {
         return highestAtRelays(status -> status.number("stream_oldest"));
     }
 
-    /** A relay that the sequencers have not vouched for may have another cluster's disk. */
     private long highestAtRelays(ToLongFunction<NodeStatus> figure) {
+        return trustedRelays().stream().mapToLong(figure).max().orElseThrow();
+    }
+
+    /** A relay's disk may be an old one, and the records of one that hears no sequencers may have been given up since. */
+    private List<NodeStatus> trustedRelays() {
         List<NodeStatus> answers = cluster.statuses(cluster.config().nodes(NodeRole.RELAY)).stream()
                 .filter(NodeStatus::answered)
                 .toList();
         if (answers.isEmpty()) {
             throw new OperatorException("no relay answers");
         }
-        return answers.stream()
-                .filter(status -> status.number("stream_trusted") == 1)
-                .mapToLong(figure)
-                .max()
+        return Stream.of("timeline_current", "stream_trusted")
+                .map(gauge -> answers.stream()
+                        .filter(status -> status.number(gauge) == 1)
+                        .toList())
+                .filter(relays -> !relays.isEmpty())
+                .findFirst()
                 .orElseThrow(() -> new OperatorException("no relay answers " + VOUCHED_FOR));
     }
 
@@ -130,9 +138,12 @@ public final class Past implements AutoCloseable {
     }
 
     private List<InetSocketAddress> relays() {
-        return cluster.config().nodes(NodeRole.RELAY).stream()
-                .map(NodeConfig::peerAddress)
-                .toList();
+        if (relays == null) {
+            relays = trustedRelays().stream()
+                    .map(status -> status.node().peerAddress())
+                    .toList();
+        }
+        return relays;
     }
 
     /** A holder checks its files only at its start. The stream may begin just after a snapshot, and then the next block tells. */

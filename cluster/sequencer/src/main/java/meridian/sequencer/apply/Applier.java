@@ -15,8 +15,10 @@ import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.Block;
-import meridian.stream.log.SegmentReader;
+import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
+import meridian.stream.log.TimelinesFile;
 import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -38,6 +40,7 @@ public final class Applier implements Duty, Standing {
     private final StreamServer server;
     private final CommittedLog raft;
     private final CheckpointFile file;
+    private final TimelinesFile timelines;
     private final CheckpointExchange exchange;
     private final Fingerprints fingerprints;
     private final Checkpointer checkpointer;
@@ -48,6 +51,9 @@ public final class Applier implements Duty, Standing {
     private Position applied;
     private Membership membership;
     private long forcedTerm;
+
+    /** Whether the stream has reached a live leader's input. Until then its last timeline may be about to end. */
+    private boolean followedLeader;
 
     /** At a start, the stream is cut back only when there is something to put in its place. */
     private boolean streamAligned;
@@ -85,6 +91,12 @@ public final class Applier implements Duty, Standing {
         this.file = file;
         this.exchange = exchange;
         this.fingerprints = fingerprints;
+        timelines = new TimelinesFile(node.config().directory(), log);
+        if (timelines().isEmpty()) {
+            timelines.save(file.newest().state().timelines());
+        }
+        exchange.historyIs(this::historyEnd);
+        StreamLog.discardIncoming(node);
         server = new StreamServer(node, network, log, this);
         fences = new Fences(node.clock());
         checkpointer = new Checkpointer(node, file, raft);
@@ -131,9 +143,10 @@ public final class Applier implements Duty, Standing {
             input.wrap(bytes, bytes.position(), length);
             inputTerm = entry.position().term();
             Block block = numbering.apply(input);
+            followedLeader = followedLeader || inputTerm == raft.term();
             stampNanos = Math.max(stampNanos, Entry.timeNanos(input));
             if (block != null) {
-                exchange.origin().onBlock(block);
+                timelines.save(numbering.timelines());
                 log.append(block);
                 forceOncePerTerm(entry.position().term());
             }
@@ -156,7 +169,7 @@ public final class Applier implements Duty, Standing {
         return length;
     }
 
-    /** A history parts from one that was given up at a new term. {@link PutBack} needs that block, also after a power cut. */
+    /** So that after a power cut the stream still shows which history the last term of the log belongs to. */
     private void forceOncePerTerm(long term) {
         if (term != forcedTerm) {
             forcedTerm = term;
@@ -168,9 +181,10 @@ public final class Applier implements Duty, Standing {
         if (refill == null) {
             refill = new StreamRefill(node, network, log, file.newest().state());
         }
-        if (!refill.isDone()) {
+        if (!refill.isProved()) {
             return refill.doWork(nowNanos);
         }
+        refill.install();
         stopRefill();
         streamAligned = true;
         replayEnd = raft.last();
@@ -193,7 +207,7 @@ public final class Applier implements Duty, Standing {
             Optional<Checkpoint> rebuilt = Optional.of(putBack);
             putBack = null;
             stopRefill();
-            restore = new Restore(node, network, log, file, () -> CompletableFuture.completedFuture(rebuilt));
+            restore = new Restore(node, network, log, this::save, () -> CompletableFuture.completedFuture(rebuilt));
         } else if (exchange.neededIndex() > applied.index()) {
             beginRestore(exchange.neededIndex(), "the leader's log no longer reaches back to this member's");
         } else if (doubt != null) {
@@ -241,13 +255,20 @@ public final class Applier implements Duty, Standing {
     private void beginRestore(long oldestIndex, String reason) {
         node.admin().event("restore", numbering.sequence(), "fetching a peer's checkpoint: " + reason);
         stopRefill();
-        restore = new Restore(node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId(), node));
+        restore = new Restore(node, network, log, this::save, () -> exchange.fetch(oldestIndex, raft.leaderId(), node));
+    }
+
+    /** The timelines go first, or a crash would leave the checkpoint's last number in an earlier one. Blocks on the disk. */
+    private void save(Checkpoint fetched) {
+        timelines.save(fetched.state().timelines());
+        file.save(fetched);
     }
 
     private int restore(long nowNanos) {
         if (!restore.isDone()) {
             return restore.doWork(nowNanos);
         }
+        restore.finish();
         startFromCheckpoint();
         raft.reopenSoon();
         restore = null;
@@ -266,6 +287,8 @@ public final class Applier implements Duty, Standing {
         checkpointer.reset();
         stopRefill();
         streamAligned = false;
+        followedLeader = false;
+
         forcedTerm = Position.NONE.term();
         replayed = false;
     }
@@ -289,15 +312,13 @@ public final class Applier implements Duty, Standing {
     /** Those of the committed log, not Raft's newest: relays never go back to an earlier list. */
     @Override
     public List<Integer> voters() {
-        return raft.isTrusted() && !mayHoldUnprovenBlocks() ? membership.voters() : List.of();
+        return raft.isTrusted() && followedLeader && restore == null ? membership.voters() : List.of();
     }
 
-    /** Only a checkpoint's digest proves fetched blocks. Files that end before ours may be left from a fetch. */
+    /** For any thread. */
     @Override
-    public boolean mayHoldUnprovenBlocks() {
-        return refill != null
-                || restore != null
-                || log.lastSequence() < file.newest().state().sequence();
+    public Timelines timelines() {
+        return timelines.timelines();
     }
 
     @Override
@@ -308,8 +329,9 @@ public final class Applier implements Duty, Standing {
     // The rest is for other threads.
 
     public Optional<String> whyNotCurrent() {
-        if (restore != null) {
-            return Optional.of("fetching a checkpoint and the stream from its peers; at " + log.lastSequence());
+        Restore underWay = restore;
+        if (underWay != null) {
+            return Optional.of("fetching a checkpoint and the stream from its peers; at " + underWay.lastSequence());
         }
         if (fingerprints.isInQuestion()) {
             return Optional.of("its fingerprint differs from a peer's");
@@ -349,16 +371,11 @@ public final class Applier implements Duty, Standing {
         return exchange;
     }
 
-    /** The block of this member's stream that holds the number, or else its last. All were committed. Blocks on the disk. */
-    Optional<Block> committedUpTo(long sequence) {
-        long wanted = Math.min(sequence, log.lastSequence());
-        log.force();
-        Block block = new Block();
-        try (SegmentReader files = new SegmentReader(log.directory())) {
-            return wanted > 0 && files.read(wanted, block) == SegmentReader.Result.FOUND
-                    ? Optional.of(block)
-                    : Optional.empty();
-        }
+    /** As far as this member's disk knows. */
+    public HistoryEnd historyEnd() {
+        // In this order, since a timeline is saved before its first block is appended.
+        long sequence = Math.max(log.lastSequence(), file.newest().state().sequence());
+        return new HistoryEnd(timelines(), sequence);
     }
 
     /** Has the stream and the log carry on from this checkpoint, as if it were a peer's. */

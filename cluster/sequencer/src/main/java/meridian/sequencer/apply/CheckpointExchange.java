@@ -8,14 +8,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
-import meridian.sequencer.peer.Origin;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Position;
+import meridian.stream.block.HistoryEnd;
 
 /** Hands this member's checkpoint to peers, and fetches theirs. A request names the oldest useful index and an offset. */
 public final class CheckpointExchange {
@@ -33,8 +34,9 @@ public final class CheckpointExchange {
         peers.handle(PeerFrame.Type.BEHIND, (link, frame) -> neededIndex = frame.longAt(0));
     }
 
-    Origin origin() {
-        return peers.roll().origin();
+    /** Peers whose history has parted from this one get nothing of it. */
+    void historyIs(Supplier<HistoryEnd> own) {
+        peers.roll().historyIs(own);
     }
 
     /** A peer is waiting for a checkpoint of ours at or after this index. */
@@ -69,7 +71,7 @@ public final class CheckpointExchange {
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? CompletableFuture.completedFuture(earlier)
                     : fetchRest(peer.id(), oldestIndex, new ByteArrayOutputStream())
-                            .handleAsync((bytes, unavailable) -> accept(bytes, node), node.background()));
+                            .handleAsync((bytes, unavailable) -> decode(bytes), node.background()));
         }
         return found;
     }
@@ -79,7 +81,7 @@ public final class CheckpointExchange {
         try {
             byte[] bytes = fetchRest(peerId, Position.NONE.index(), new ByteArrayOutputStream())
                     .join();
-            peers.find(peerId).ifPresent(Peer::shareOrigin);
+
             return bytes.length == 0 ? Optional.empty() : Optional.of(Checkpoint.decode(bytes));
         } catch (CompletionException e) {
             throw new IOException("sequencer " + peerId + " does not send its checkpoint", e);
@@ -94,12 +96,6 @@ public final class CheckpointExchange {
                             ? fetchRest(peerId, oldestIndex, bytes)
                             : CompletableFuture.completedFuture(bytes.toByteArray());
                 });
-    }
-
-    private static Optional<Checkpoint> accept(byte[] bytes, Node node) {
-        Optional<Checkpoint> found = decode(bytes);
-        found.ifPresent(checkpoint -> Applied.noteFetchingFor(node, checkpoint));
-        return found;
     }
 
     /** If the peer has none, or has replaced its checkpoint meanwhile, the checksum fails. */

@@ -12,6 +12,7 @@ import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.Block;
+import meridian.stream.block.HistoryEnd;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -51,6 +52,10 @@ public record LogEnd(Position position, Membership membership, NumberingState st
     /** Whether a stream that ends at this number is too old to hold anything that this log would give otherwise. */
     boolean settles(long sequence) {
         return sequence <= state.sequence() && (digests.isEmpty() || sequence < digests.firstKey());
+    }
+
+    boolean holds(HistoryEnd other) {
+        return new HistoryEnd(state.timelines(), state.sequence()).includes(other);
     }
 
     boolean gives(Block block) {

@@ -1,7 +1,6 @@
 package meridian.sequencer.apply;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +11,6 @@ import meridian.platform.NodeConfig;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
-import meridian.sequencer.peer.Origin;
 import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
@@ -31,28 +29,20 @@ public final class PutBack {
     private static final long POLL_NANOS = 1_000_000;
 
     private final Numbering numbering;
-    private final Origin origin;
-    private final List<Landmark> landmarks;
-
-    private long firstDigest = Origin.UNKNOWN;
-    private Optional<Landmark> missed = Optional.empty();
     private boolean broken;
 
-    private PutBack(NumberingState start, Origin origin, List<Landmark> landmarks) {
-        this.origin = origin;
-        this.landmarks = landmarks;
+    private PutBack(NumberingState start) {
         numbering = new Numbering(start);
     }
 
     /**
-     * Changes nothing, except that a member which has no origin takes that of the history which it accepts.
+     * Changes nothing.
      *
      * @param removed a sequencer that has a better log than any member. It cannot stand, so this one goes on from it
      */
-    public static Checkpoint rebuild(Node node, RelayCheck.Finding finding, Applier applier, Optional<Report> removed)
-            throws IOException {
-        LogEnd end = finding.end();
-        NodeConfig relay = finding.relay().orElseThrow();
+    public static Checkpoint rebuild(
+            Node node, LogEnd end, RelayChoice choice, Applier applier, Optional<Report> removed) throws IOException {
+        NodeConfig relay = choice.relay();
         // The log's end knows more batches than the checkpoint, but may hold entries that were never committed.
         List<NumberingState> starts =
                 List.of(end.state(), applier.checkpoints().newest().state());
@@ -69,19 +59,9 @@ public final class PutBack {
                     .findFirst()
                     .orElse(members);
         }
-        Origin origin = applier.exchange().origin();
-        List<Landmark> landmarks = new ArrayList<>(Landmark.ofRelaysBeside(relay, finding.relaySequence(), node));
-        applier.committedUpTo(finding.relaySequence())
-                .ifPresent(block -> landmarks.add(Landmark.of(node.config().name(), block)));
         for (NumberingState start : starts) {
-            PutBack attempt = new PutBack(start, origin, landmarks);
-            Optional<NumberingState> state = attempt.follow(node, relay, finding.relaySequence());
-            if (attempt.missed.isPresent()) {
-                throw new IOException(relay.name() + " holds another history than "
-                        + attempt.missed.get().holder()
-                        + ". Find out which is wrong, as the runbook for a lost quorum says");
-            } else if (state.isPresent()) {
-                origin.adoptIfUnknown(attempt.firstDigest);
+            Optional<NumberingState> state = new PutBack(start).follow(node, relay, choice.lastSequence());
+            if (state.isPresent()) {
                 return new Checkpoint(new Position(Math.max(1, best.term()), best.index() + 2), members, state.get());
             }
         }
@@ -111,12 +91,7 @@ public final class PutBack {
     }
 
     private void onBlock(Block block) {
-        if (broken) {
-            return;
-        }
-        firstDigest = block.firstSequence() == 1 ? block.digest() : firstDigest;
-        missed = landmarks.stream().filter(mark -> mark.contradicts(block)).findFirst();
-        broken = missed.isPresent() || origin.differsFrom(firstDigest) || !numbering.adopt(block);
+        broken = broken || !numbering.adopt(block);
     }
 
     public static void awaitInstalled(Node node, CommittedLog raft, Checkpoint rebuilt) throws IOException {

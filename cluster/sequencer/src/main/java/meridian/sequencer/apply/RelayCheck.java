@@ -1,8 +1,10 @@
 package meridian.sequencer.apply;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -28,7 +30,7 @@ public final class RelayCheck {
 
     private final Node node;
     private final Network network;
-    private final CheckpointFile checkpoints;
+    private final Applier applier;
     private final List<NodeConfig> relays;
     private final List<Source> sources = new ArrayList<>();
     private long neededSinceNanos;
@@ -37,17 +39,25 @@ public final class RelayCheck {
     private volatile Finding finding;
 
     /** @param relay the one that is furthest beyond the log, if any is, with {@code relaySequence} its last number */
-    public record Finding(LogEnd end, Optional<NodeConfig> relay, long relaySequence) {
+    public record Finding(LogEnd end, Optional<NodeConfig> relay, long relaySequence, Set<NodeConfig> allAhead) {
+        private Finding with(NodeConfig ahead, long sequence) {
+            Set<NodeConfig> all = new HashSet<>(allAhead);
+            all.add(ahead);
+            return sequence > relaySequence
+                    ? new Finding(end, Optional.of(ahead), sequence, all)
+                    : new Finding(end, relay, relaySequence, all);
+        }
+
         public Optional<String> shortfall() {
             return relay.map(ahead -> ahead.name() + " holds records that this sequencer lacks, up to " + relaySequence
                     + ", and its own log would end at " + end.state().sequence());
         }
     }
 
-    public RelayCheck(Node node, Network network, CheckpointFile checkpoints) {
+    public RelayCheck(Node node, Network network, Applier applier) {
         this.node = node;
         this.network = network;
-        this.checkpoints = checkpoints;
+        this.applier = applier;
         relays = node.cluster().nodes(NodeRole.RELAY);
     }
 
@@ -78,7 +88,8 @@ public final class RelayCheck {
     private Optional<LogEnd> number(RatisServer log, Position last) {
         if (numbered == null || (numbered.isDone() && numbered.join().isEmpty())) {
             numbered = CompletableFuture.supplyAsync(
-                    () -> LogEnd.of(log, last, checkpoints.newest(), () -> last.equals(checked)), node.background());
+                    () -> LogEnd.of(log, last, applier.checkpoints().newest(), () -> last.equals(checked)),
+                    node.background());
         }
         return numbered.getNow(Optional.empty());
     }
@@ -89,14 +100,14 @@ public final class RelayCheck {
             relays.forEach(relay -> sources.add(new Source(node.clock(), network, relay.peerAddress())));
         }
         // A relay that was once seen ahead has proved the loss, even if it then dies.
-        Finding worst = finding != null ? finding : new Finding(end, Optional.empty(), 0);
+        Finding worst = finding != null ? finding : new Finding(end, Optional.empty(), 0, Set.of());
         boolean allHeard = true;
         for (int i = 0; i < sources.size(); i++) {
             Source source = sources.get(i);
             Comparison comparison = compare(source, end, nowNanos);
             allHeard &= comparison != Comparison.AWAITED;
-            if (comparison == Comparison.AHEAD && source.lastSequence() > worst.relaySequence()) {
-                worst = new Finding(end, Optional.of(relays.get(i)), source.lastSequence());
+            if (comparison == Comparison.AHEAD) {
+                worst = worst.with(relays.get(i), source.end().sequence());
             }
         }
         if (allHeard || nowNanos - neededSinceNanos > PATIENCE_NANOS) {
@@ -110,7 +121,7 @@ public final class RelayCheck {
         AHEAD
     }
 
-    private static Comparison compare(Source relay, LogEnd end, long nowNanos) {
+    private Comparison compare(Source relay, LogEnd end, long nowNanos) {
         long sequence = relay.lastSequence();
         boolean alive = relay.isAlive(nowNanos);
         // The log may end with entries that were never committed, under numbers that others then took.
@@ -118,6 +129,10 @@ public final class RelayCheck {
         relay.follow(needsDigest ? Feed.HEADERS : Feed.STATUS, Math.max(1, sequence), nowNanos);
         if (!alive) {
             return relay.wasTurnedAway() ? Comparison.NOTHING_MORE : Comparison.AWAITED;
+        } else if (applier.timelines().hasGivenUp(relay.end())) {
+            return Comparison.NOTHING_MORE;
+        } else if (!end.holds(relay.end())) {
+            return Comparison.AHEAD;
         } else if (!needsDigest) {
             return end.settles(sequence) ? Comparison.NOTHING_MORE : Comparison.AHEAD;
         }

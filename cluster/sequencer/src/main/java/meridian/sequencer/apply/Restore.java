@@ -2,6 +2,7 @@ package meridian.sequencer.apply;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
@@ -14,37 +15,47 @@ final class Restore implements AutoCloseable {
     private final Node node;
     private final Network network;
     private final StreamLog log;
-    private final CheckpointFile file;
+    private final Consumer<Checkpoint> save;
     private final Supplier<CompletableFuture<Optional<Checkpoint>>> source;
 
     private CompletableFuture<Optional<Checkpoint>> fetching;
     private long fetchedNanos;
     private Checkpoint checkpoint;
-    private StreamRefill refill;
+    private volatile StreamRefill refill;
     private CompletableFuture<Void> saving;
 
     Restore(
             Node node,
             Network network,
             StreamLog log,
-            CheckpointFile file,
+            Consumer<Checkpoint> save,
             Supplier<CompletableFuture<Optional<Checkpoint>>> source) {
         this.node = node;
         this.network = network;
         this.log = log;
-        this.file = file;
+        this.save = save;
         this.source = source;
     }
 
     int doWork(long nowNanos) {
         if (checkpoint == null) {
             fetch(nowNanos);
-        } else if (!refill.isDone()) {
+        } else if (!refill.isProved()) {
             return refill.doWork(nowNanos);
         } else if (saving == null) {
-            saving = CompletableFuture.runAsync(() -> file.save(checkpoint), node.background());
+            saving = CompletableFuture.runAsync(() -> save.accept(checkpoint), node.background());
         }
         return 0;
+    }
+
+    /** The blocks follow the checkpoint. After a crash, a stream beyond both it and the log would count as a log that has lost data. */
+    void finish() {
+        refill.install();
+    }
+
+    /** For any thread. */
+    long lastSequence() {
+        return refill == null ? log.lastSequence() : refill.lastSequence();
     }
 
     /** Throws if the disk has failed. */

@@ -3,6 +3,7 @@ package meridian.sequencer.apply;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
@@ -12,8 +13,8 @@ import meridian.stream.log.StreamLog;
 import meridian.stream.net.StreamReader;
 
 /**
- * Makes the stream end exactly at a checkpoint, cutting it or fetching blocks from relays and peers. The checkpoint's
- * digest vouches for all of them.
+ * Makes the stream end exactly at a checkpoint, cutting it or fetching blocks from relays and peers. What is fetched waits in
+ * {@code incoming/} until the checkpoint's digest has proved all of it.
  */
 final class StreamRefill implements AutoCloseable {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -22,12 +23,15 @@ final class StreamRefill implements AutoCloseable {
     private final Network network;
     private final StreamLog log;
     private final NumberingState target;
+
     /** Less those that seem to hold another history. All are tried again when the rest bring nothing. */
     private final List<InetSocketAddress> sources = new ArrayList<>();
 
+    /** Null until there is something to fetch. */
+    private volatile StreamLog incoming;
+
     private StreamReader reader;
     private InetSocketAddress lastSource;
-    private long fetchedAfter;
     private long progressNanos;
 
     StreamRefill(Node node, Network network, StreamLog log, NumberingState target) {
@@ -36,7 +40,9 @@ final class StreamRefill implements AutoCloseable {
         this.log = log;
         this.target = target;
         cutBack(log, target);
-        fetchedAfter = log.lastSequence();
+        if (!isProved() && !log.lastBlock().map(target.timelines()::admits).orElse(true)) {
+            dropOwnStream();
+        }
     }
 
     static void cutBack(StreamLog log, NumberingState target) {
@@ -47,55 +53,72 @@ final class StreamRefill implements AutoCloseable {
         }
     }
 
-    boolean isDone() {
-        return log.lastSequence() == target.sequence() && log.lastDigest() == target.digest();
+    /** Whether the stream, with what has been fetched, ends in the checkpoint's digest. */
+    boolean isProved() {
+        return newest().lastSequence() == target.sequence() && newest().lastDigest() == target.digest();
+    }
+
+    /** Moves what has been fetched, and {@link #isProved}, into the stream. Blocks on the disk. */
+    void install() {
+        if (incoming != null) {
+            log.continueWith(incoming);
+            incoming = null;
+        }
     }
 
     int doWork(long nowNanos) {
         if (log.lastSequence() >= target.sequence()) {
-            startOver();
+            dropOwnStream();
         }
         if (reader == null) {
-            readFrom(log.lastSequence() + 1);
+            readFrom(newest().lastSequence() + 1);
         } else if (reader.gone()) {
             skipTo(reader.oldest());
         } else if (nowNanos - progressNanos > PATIENCE_NANOS) {
             progressNanos = nowNanos;
             tryOthers();
         }
-        int blocks = reader != null && log.hasRoom() ? reader.doWork(nowNanos) : 0;
-        progressNanos = blocks > 0 || !log.hasRoom() ? nowNanos : progressNanos;
+        int blocks = reader != null && newest().hasRoom() ? reader.doWork(nowNanos) : 0;
+        progressNanos = blocks > 0 || !newest().hasRoom() ? nowNanos : progressNanos;
         return blocks;
+    }
+
+    /** How far the fetch has come. For any thread. */
+    long lastSequence() {
+        return newest().lastSequence();
+    }
+
+    private StreamLog newest() {
+        return Objects.requireNonNullElse(incoming, log);
     }
 
     /** When no keeper continues what has been fetched, and one contradicts it, either may be the wrong one. */
     private void tryOthers() {
         if (reader.isContradicted()) {
             sources.remove(lastSource);
-            startOver();
-        } else if (sources.size() < StreamReader.sourcesFor(node).size()) {
             close();
+        } else if (sources.size() < StreamReader.sourcesFor(node).size()) {
+            stopReading();
             sources.clear();
         }
     }
 
     /** Retention has dropped what lies between. */
     private void skipTo(long oldest) {
-        close();
+        stopReading();
         if (oldest > target.sequence()) {
-            goOnAfter(target.sequence(), target.digest());
+            fetchAfter(target.sequence(), target.digest());
         } else {
             readFrom(oldest);
         }
     }
 
-    /** The files go to the archive as history, so first drops what has been fetched, for which nothing can vouch now. */
-    private void goOnAfter(long sequence, long digest) {
-        if (log.lastSequence() > fetchedAfter) {
-            log.truncateAfter(fetchedAfter);
+    /** Drops what has been fetched so far, which nothing can prove now. */
+    private void fetchAfter(long sequence, long digest) {
+        if (incoming == null) {
+            incoming = StreamLog.openIncoming(node);
         }
-        log.restartAfter(sequence, digest);
-        fetchedAfter = sequence;
+        incoming.restartAfter(sequence, digest);
     }
 
     private void readFrom(long sequence) {
@@ -107,35 +130,56 @@ final class StreamRefill implements AutoCloseable {
     }
 
     private void onBlock(Block block) {
-        if (block.firstSequence() > log.lastSequence() + 1) {
-            goOnAfter(block.firstSequence() - 1, block.previousDigest());
-        }
-        if (block.firstSequence() != log.lastSequence() + 1 || block.previousDigest() != log.lastDigest()) {
-            startOver();
+        InetSocketAddress source = sources.get(reader.source());
+        if (!target.timelines().admits(block)) {
+            sources.remove(source);
+            stopReading();
             return;
         }
-        log.appendUnproven(block);
-        lastSource = sources.get(reader.source());
-        if (log.lastSequence() >= target.sequence()) {
-            if (!isDone()) {
-                sources.remove(lastSource);
+        boolean skips = block.firstSequence() > newest().lastSequence() + 1;
+        if (!skips
+                && (block.firstSequence() <= newest().lastSequence()
+                        || block.previousDigest() != newest().lastDigest())) {
+            if (incoming == null) {
+                dropOwnStream();
             }
+            close();
+            return;
+        }
+        if (skips || incoming == null) {
+            fetchAfter(block.firstSequence() - 1, block.previousDigest());
+        }
+        incoming.appendUnproven(block);
+        lastSource = source;
+        if (isProved()) {
+            stopReading();
+        } else if (block.lastSequence() >= target.sequence()) {
+            sources.remove(source);
             close();
         }
     }
 
-    private void startOver() {
+    private void dropOwnStream() {
         close();
         node.admin().event("damage", log.lastSequence(), "the stream files hold another history; fetching them again");
         log.restartAfter(0, Block.INITIAL_DIGEST);
-        fetchedAfter = 0;
     }
 
-    @Override
-    public void close() {
+    private void stopReading() {
         if (reader != null) {
             reader.close();
             reader = null;
+        }
+    }
+
+    /** Drops whatever has not been installed. More work would start the fetch again. */
+    @Override
+    public void close() {
+        stopReading();
+        if (incoming != null) {
+            incoming.close();
+            incoming = null;
+            StreamLog.discardIncoming(node);
         }
     }
 }

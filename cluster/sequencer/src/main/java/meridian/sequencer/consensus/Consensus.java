@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
@@ -18,6 +21,7 @@ import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.Fingerprints;
 import meridian.sequencer.apply.PutBack;
 import meridian.sequencer.apply.RelayCheck;
+import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.intake.InputRights;
 import meridian.sequencer.intake.Intake;
 import meridian.sequencer.intake.ReplicatedLog;
@@ -31,6 +35,7 @@ import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.stream.block.HistoryEnd;
 
 /** The duty that takes input, replicates it, and keeps an eye on the other members. */
 public final class Consensus implements Duty {
@@ -93,7 +98,7 @@ public final class Consensus implements Duty {
         time = new Timekeeper(node);
         continuity = new Continuity(node.cluster().id(), node.config().directory(), node.background());
         leadership = new Leadership(node, peers, raft, guard, survey, links, continuity, time.venueClock());
-        relays = new RelayCheck(node, network, applier.checkpoints());
+        relays = new RelayCheck(node, network, applier);
         intake = new Intake(
                 leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
@@ -147,9 +152,9 @@ public final class Consensus implements Duty {
             if (ratis.leads() && ratis.term() == own.term() && !continuity.hasDecided(own.term())) {
                 continuity.decide(own, survey::reportsSince, leadership.inTouch(), nowNanos);
             }
-            peers.strangers().onVoters(own.membership().voters());
-            // A foreign disk would be counted as one that has its data, and its log might become the floor.
-            if (!peers.strangers().offerItSeveral()) {
+            peers.forks().review(own.membership().voters());
+            // A disk of another history would be counted as one that has its data, and its log might become the floor.
+            if (!peers.forks().offerItSeveral()) {
                 guard.consider(own, survey.reportsSince(openedNanos));
             }
             backlog.review(own, survey.reportsSince(Math.max(openedNanos, nowNanos - FRESH_NANOS)));
@@ -251,7 +256,7 @@ public final class Consensus implements Duty {
                 .map(text -> "; " + text)
                 .orElse("");
         // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
-        Optional<String> doubt = peers.strangers().doubt();
+        Optional<String> doubt = peers.forks().doubt();
         return whatItWaitsFor()
                 .or(this::whatItHasMissed)
                 .map(reason -> doubt.map(why -> guard.isTrusted() ? why + "; " + reason : why)
@@ -259,7 +264,7 @@ public final class Consensus implements Duty {
     }
 
     private void requireOneHistory() {
-        peers.strangers().doubt().ifPresent(why -> {
+        peers.forks().doubt().ifPresent(why -> {
             throw new IllegalStateException(why + ". Settle that first, as the runbook for a lost quorum says");
         });
     }
@@ -323,10 +328,12 @@ public final class Consensus implements Duty {
      * Blocks until this member's history is that of the relay which is ahead of it. Returns the last number. Two checkpoints in one
      * place would pass for the same history, so only one member may, and if it is asked again it goes on with the first.
      */
-    public synchronized long putBack() throws IOException {
+    public synchronized long putBack(Set<NodeConfig> lostRelays) throws IOException {
         if (puttingBack == null || !raft.last().isBefore(puttingBack.position())) {
             RelayCheck.Finding finding = requireBestLogShortOfARelay();
-            Checkpoint rebuilt = PutBack.rebuild(node, finding, applier, removedWithABetterLog(finding));
+            RelayChoice choice =
+                    RelayChoice.make(node, finding.allAhead(), lostRelays, applier.timelines(), histories());
+            Checkpoint rebuilt = PutBack.rebuild(node, finding.end(), choice, applier, removedWithABetterLog(finding));
             if (!requireBestLogShortOfARelay()
                     .end()
                     .position()
@@ -338,6 +345,14 @@ public final class Consensus implements Duty {
         }
         PutBack.awaitInstalled(node, raft, puttingBack);
         return puttingBack.state().sequence();
+    }
+
+    private Map<String, HistoryEnd> histories() {
+        Map<String, HistoryEnd> byName = new TreeMap<>(Map.of(node.config().name(), applier.historyEnd()));
+        peers.all()
+                .forEach(peer ->
+                        byName.put(node.cluster().node(peer.id()).orElseThrow().name(), peer.history()));
+        return byName;
     }
 
     private RelayCheck.Finding requireBestLogShortOfARelay() throws IOException {

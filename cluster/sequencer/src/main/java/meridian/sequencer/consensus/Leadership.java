@@ -81,7 +81,7 @@ public final class Leadership implements ReplicatedLog {
                         && guard.isTrusted()
                         && venueClock.isSet()
                         && continuity.hasDecided(term)
-                        && !peers.strangers().mayOutnumberIt()
+                        && !peers.forks().mayOutnumberIt()
                 ? term
                 : NOT_LEADING;
     }

@@ -8,6 +8,7 @@ import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Report;
+import meridian.stream.block.Timelines;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -25,10 +26,10 @@ final class Survey {
     private final IntHashSet awaited = new IntHashSet();
 
     /**
-     * @param origin that of the peer's disk at the time
+     * @param timelines those of the peer's disk when it last greeted
      * @param index the one whose fingerprint was asked for
      */
-    record Heard(Report report, long origin, long index, long askedNanos, long answeredNanos) {}
+    record Heard(Report report, Timelines timelines, long index, long askedNanos, long answeredNanos) {}
 
     Survey(Peers peers, Clock clock) {
         this.peers = peers;
@@ -44,7 +45,9 @@ final class Survey {
                     Report report = failure == null && answer.body().length > 0 ? Report.decode(answer.body()) : null;
                     if (report != null && report.id() == peer.id()) {
                         peers.roll().learn(report.lives());
-                        newest.put(peer.id(), new Heard(report, peer.origin(), index, nowNanos, clock.nanoTime()));
+                        newest.put(
+                                peer.id(),
+                                new Heard(report, peer.history().timelines(), index, nowNanos, clock.nanoTime()));
                         inTouchNanos.put(peer.id(), clock.nanoTime());
                     } else {
                         inTouchNanos.remove(peer.id());
@@ -61,9 +64,13 @@ final class Survey {
                 .toList();
     }
 
-    /** Doubt about a foreign disk ends with the first greeting after it has been emptied, and so must all that it has said. */
+    /** Doubt about a disk of another history ends with the first greeting after it has been emptied, and so must all that it has said. */
     private boolean isOfPresentDisk(Heard heard) {
-        return peers.find(heard.report().id()).orElseThrow().origin() == heard.origin();
+        return peers.find(heard.report().id())
+                .orElseThrow()
+                .history()
+                .timelines()
+                .continues(heard.timelines());
     }
 
     List<Report> reportsSince(long askedNanos) {

@@ -12,6 +12,7 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.stream.block.HistoryEnd;
 import org.agrona.DirectBuffer;
 
 /** The link on which this member asks things of one other. For the consensus thread only. */
@@ -34,7 +35,8 @@ public final class Peer implements LinkHandler {
     private long life = Lives.NO_LIFE;
 
     private long ownLife;
-    private volatile long origin = Origin.UNKNOWN;
+    private volatile HistoryEnd history = HistoryEnd.NONE;
+    private volatile boolean hasAnotherHistory;
     private volatile boolean greeted;
     private long lastCall;
     private long nowNanos;
@@ -62,22 +64,17 @@ public final class Peer implements LinkHandler {
 
     /** As of its last greeting. For any thread. */
     public boolean hasAnotherHistory() {
-        return roll.origin().differsFrom(origin);
+        return hasAnotherHistory;
     }
 
-    /** Also until it has answered a greeting. For any thread. */
-    boolean mayHaveAnotherHistory() {
-        return !greeted || hasAnotherHistory();
+    /** For any thread. */
+    boolean hasGreeted() {
+        return greeted;
     }
 
     /** As of its last greeting. For any thread. */
-    public long origin() {
-        return origin;
-    }
-
-    /** This member is about to go on from that peer's checkpoint. For any thread. */
-    public void shareOrigin() {
-        roll.origin().adoptIfUnknown(origin);
+    public HistoryEnd history() {
+        return history;
     }
 
     private boolean joinsPresentLives() {
@@ -149,7 +146,8 @@ public final class Peer implements LinkHandler {
 
     private void onGreeted(ByteBuffer answer) {
         Lives theirs = Lives.decode(answer);
-        origin = answer.remaining() < Long.BYTES ? Origin.UNKNOWN : answer.getLong();
+        history = HistoryEnd.decode(answer);
+        hasAnotherHistory = roll.history().forksFrom(history);
         greeted = true;
         if (hasAnotherHistory()) {
             return; // Nothing more is said on this link, so it is given up as silent and dialled again.

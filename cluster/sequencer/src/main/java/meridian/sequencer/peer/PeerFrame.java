@@ -29,7 +29,7 @@ public record PeerFrame(Type type, long call, byte[] bytes) {
         CHECKPOINT,
         /** A term and an index up to which the follower's disk would complete a majority. */
         ONE_SHORT,
-        /** The first on every link: the caller's ID, life and {@link Origin}. The answer is the callee's {@link Lives} and origin. */
+        /** The first on every link: the caller's ID, life and end of history. The answer is the callee's {@link Lives} and end of history. */
         GREETING
     }
 

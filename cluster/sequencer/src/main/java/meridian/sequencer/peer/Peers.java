@@ -26,7 +26,7 @@ public final class Peers implements LinkHandler {
     private final Network network;
     private final Roll roll;
     private final List<Peer> all;
-    private final Strangers strangers;
+    private final Forks forks;
     private final List<Link> incoming = new ArrayList<>();
     private final Map<PeerFrame.Type, Handler> handlers = new EnumMap<>(PeerFrame.Type.class);
 
@@ -55,7 +55,7 @@ public final class Peers implements LinkHandler {
                 .filter(sequencer -> sequencer.id() != node.config().id())
                 .map(sequencer -> new Peer(sequencer.id(), sequencer.extraAddress(), network, roll, nowNanos))
                 .toList();
-        strangers = new Strangers(roll.origin(), all);
+        forks = new Forks(roll, all);
         network.listen(node.config().extraAddress(), Wire.PEER, this);
     }
 
@@ -71,8 +71,8 @@ public final class Peers implements LinkHandler {
         return all;
     }
 
-    public Strangers strangers() {
-        return strangers;
+    public Forks forks() {
+        return forks;
     }
 
     public Optional<Peer> find(int id) {

@@ -4,8 +4,10 @@ import static meridian.sequencer.peer.Lives.NO_LIFE;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
+import meridian.stream.block.HistoryEnd;
 
 /**
  * Keeps this member's {@link Lives}. It learns only from those whom it has dialled, so a process that nobody finds at
@@ -19,14 +21,14 @@ public final class Roll {
     /** Keeps apart two processes that outbid the same life. */
     private final int salt;
 
-    private final Origin origin;
+    private volatile Supplier<HistoryEnd> history = () -> HistoryEnd.NONE;
 
     private Lives lives;
     private long rivalLife = NO_LIFE;
     private Runnable onOutbid = this::outbid;
 
     /** Who was at each end of an incoming link when it opened. */
-    private record Greeted(int callerId, long callerLife, long callerOrigin, long ownLife) {}
+    private record Greeted(int callerId, long callerLife, boolean hasAnotherHistory, long ownLife) {}
 
     /**
      * The clock only saves a round of outbidding. Nothing depends on its being right.
@@ -35,15 +37,19 @@ public final class Roll {
      */
     Roll(Node node, long lastLife) {
         self = node.config().id();
-        origin = new Origin(node);
+
         salt = node.incarnation() & SALT_MASK;
         lives = Lives.UNKNOWN.with(
                 self, lastLife != NO_LIFE ? lastLife : Math.max(1, node.clock().epochNanos()) + salt);
     }
 
-    /** For any thread. */
-    public Origin origin() {
-        return origin;
+    /** To be called before the first greeting. Any thread may ask the supplier. */
+    public void historyIs(Supplier<HistoryEnd> own) {
+        history = own;
+    }
+
+    HistoryEnd history() {
+        return history.get();
     }
 
     /** The same object until something changes. */
@@ -85,30 +91,27 @@ public final class Roll {
     }
 
     byte[] greeting() {
-        return PeerFrame.longs(self, ownLife(), origin.digest());
+        HistoryEnd own = history();
+        return own.encode(
+                        ByteBuffer.allocate(2 * Long.BYTES + own.encodedBytes()).put(PeerFrame.longs(self, ownLife())))
+                .array();
     }
 
     void onGreeting(Link link, PeerFrame greeting) {
         if (!link.maySpeakFor((int) greeting.longAt(0))) {
             throw new IllegalArgumentException("node " + link.peerId() + " greets under another's ID");
         }
-        long callerOrigin = greeting.bodyBytes() < 3 * Long.BYTES ? Origin.UNKNOWN : greeting.longAt(2);
-        link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), callerOrigin, ownLife()));
-        ByteBuffer answer = lives.encode(ByteBuffer.allocate(lives.encodedBytes() + Long.BYTES));
-        greeting.answer(answer.putLong(origin.digest()).array()).sendOn(link);
-    }
-
-    /** This member is about to take entries from the caller on this link. */
-    public void onLedOver(Link link) {
-        if (link.attachment() instanceof Greeted leader) {
-            origin.adoptIfUnknown(leader.callerOrigin());
-        }
+        HistoryEnd own = history();
+        HistoryEnd theirs = HistoryEnd.decode(ByteBuffer.wrap(greeting.body()).position(2 * Long.BYTES));
+        link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), own.forksFrom(theirs), ownLife()));
+        ByteBuffer answer = lives.encode(ByteBuffer.allocate(lives.encodedBytes() + own.encodedBytes()));
+        greeting.answer(own.encode(answer).array()).sendOn(link);
     }
 
     /** Whether either end of an incoming link has been outbid since the greeting, or the caller never counted, or has another history. */
     public boolean shutsOut(Link link) {
         return link.attachment() instanceof Greeted greeted
-                && (origin.differsFrom(greeted.callerOrigin())
+                && (greeted.hasAnotherHistory()
                         || !isCurrent(greeted.callerId(), greeted.callerLife())
                         || !isCurrent(self, greeted.ownLife()));
     }

@@ -13,8 +13,10 @@ public interface CommittedLog {
     /** Where this member's log ends, committed or not. */
     Position last();
 
-    /** False after a start, until this member's peers have shown that its disk is neither an old one nor another cluster's. */
+    /** False after a start, until this member's peers have shown that its disk is neither an old one nor of another history. */
     boolean isTrusted();
+
+    long term();
 
     boolean leads();
 

@@ -86,7 +86,7 @@ final class Inbox {
             return;
         }
         guard.memory().onTerm(request.getLeaderTerm());
-        peers.roll().onLedOver(link);
+
         leaderLink = link;
         leaderMessages++;
         appendedNanos = clock.nanoTime();

@@ -311,7 +311,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     @Override
     public boolean isTrusted() {
-        return server != null && guard.isTrusted() && !peers.strangers().mayOutnumberIt();
+        return server != null && guard.isTrusted() && !peers.forks().mayOutnumberIt();
     }
 
     public Membership membership() {
@@ -319,6 +319,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         return open == null ? Membership.UNKNOWN : open.membership();
     }
 
+    @Override
     public long term() {
         RatisServer open = server;
         return open == null ? 0 : open.term();

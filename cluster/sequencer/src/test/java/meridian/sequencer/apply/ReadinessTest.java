@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member has started again with a log to replay. The test plays Raft, and steps the applier. */
 class ReadinessTest implements CommittedLog {
@@ -145,6 +144,10 @@ class ReadinessTest implements CommittedLog {
             CheckpointExchange exchange = new CheckpointExchange(new Peers(other, network), file);
 
             try (Applier behind = new Applier(other, network, stream, this, file, exchange, new Fingerprints())) {
+                committedIndex = 1;
+                for (int cycle = 0; cycle < CYCLES_TO_SETTLE; cycle++) {
+                    behind.doWork(other.clock().nanoTime());
+                }
                 assertThat(behind.voters()).containsExactly(1, 2, 3);
 
                 behind.carryOnFrom(new Checkpoint(entries.get(99), members, state));
@@ -156,9 +159,6 @@ class ReadinessTest implements CommittedLog {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "D34: nothing on disk says that blocks were only fetched",
-            withExceptions = AssertionError.class)
     void norAfterARestartWithFetchedBlocksBeyondItsCheckpoint() throws IOException {
         var state = new NumberingState(1, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
@@ -209,6 +209,11 @@ class ReadinessTest implements CommittedLog {
     @Override
     public Position last() {
         return entries.get(entries.size() - 1);
+    }
+
+    @Override
+    public long term() {
+        return last().term();
     }
 
     @Override

@@ -27,7 +27,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class StreamRefillTest {
@@ -62,11 +61,12 @@ class StreamRefillTest {
 
             try (StreamRefill refill = new StreamRefill(empty, network, log, target)) {
                 serve(foreign, StreamLog.open(foreign));
-                run(refill, network, log, () -> log.lastSequence() == FOREIGN_END);
+                run(refill, network, log, () -> refill.lastSequence() == FOREIGN_END);
                 long endNanos = System.nanoTime() + RETENTION_NANOS;
                 run(refill, network, log, () -> System.nanoTime() - endNanos > 0);
                 serve(sound, soundLog);
-                run(refill, network, log, refill::isDone);
+                run(refill, network, log, refill::isProved);
+                refill.install();
             }
         }
 
@@ -79,9 +79,6 @@ class StreamRefillTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "D31: a restart forgets which blocks were only fetched",
-            withExceptions = AssertionError.class)
     void evenIfItIsRestartedMeanwhile(@TempDir Path directory) throws IOException {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 3)
@@ -102,13 +99,14 @@ class StreamRefillTest {
                     CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
             try (StreamLog log = openWithNoBackground(empty, archive);
                     StreamRefill refill = new StreamRefill(empty, network, log, target)) {
-                run(refill, network, log, () -> log.lastSequence() == FOREIGN_END);
+                run(refill, network, log, () -> refill.lastSequence() == FOREIGN_END);
+                assertThat(log.lastSequence()).as("what has entered stream/").isZero();
             }
-
             serve(sound, soundLog);
             try (StreamLog log = openWithNoBackground(empty, archive);
                     StreamRefill refill = new StreamRefill(empty, network, log, target)) {
-                run(refill, network, log, refill::isDone);
+                run(refill, network, log, refill::isProved);
+                refill.install();
                 log.upkeep(System.nanoTime() + RETENTION_NANOS);
             }
         }

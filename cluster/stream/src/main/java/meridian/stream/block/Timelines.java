@@ -76,13 +76,19 @@ public record Timelines(List<Timeline> all) {
     /** The same for a whole block. One from before the first timeline names none, and only the chain can judge it. */
     public boolean admits(Block block) {
         long id = idAt(block.lastSequence());
-        return id == NO_ID ? !isEmpty() : id == block.timelineId();
+        return id == NO_ID || id == block.timelineId();
     }
 
-    /** Whether this is the earlier table, or that table with more timelines. */
+    /** Whether the place is in one of these timelines, but beyond where the next began. */
+    public boolean hasGivenUp(HistoryEnd place) {
+        return idAt(place.sequence()) != place.timelineId()
+                && all.stream().anyMatch(timeline -> timeline.id() == place.timelineId());
+    }
+
+    /** Whether this is the earlier table, or that table with more timelines. Allocates nothing. */
     public boolean continues(Timelines earlier) {
-        return all.size() >= earlier.all.size()
-                && all.subList(0, earlier.all.size()).equals(earlier.all);
+        int shared = earlier.all.size();
+        return shared == 0 || (all.size() >= shared && all.get(shared - 1).equals(earlier.all.get(shared - 1)));
     }
 
     public int encodedBytes() {

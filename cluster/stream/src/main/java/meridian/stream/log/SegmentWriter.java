@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.NavigableSet;
 import java.util.Optional;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 
 /** The files of one log. Every method may block on the disk, and the caller keeps them from overlapping. */
 final class SegmentWriter implements AutoCloseable {
@@ -78,6 +80,34 @@ final class SegmentWriter implements AutoCloseable {
             retire(firsts.pollFirst(), isHistory);
         }
         begin(new Segment(sequence + 1, digest));
+    }
+
+    /** The log goes last, since only its last block shows after a crash that there is more to do. */
+    void moveAbandonedAside(Timelines history, Path aside) throws IOException {
+        close();
+        if (archive != null) {
+            archive.moveAbandonedAside(history, aside);
+        }
+        AbandonedBlocks.moveAside(directory, history, aside);
+        firsts.retainAll(Segment.list(directory));
+        keepUpTo(Long.MAX_VALUE);
+    }
+
+    /** Moves in the segments of another directory, oldest first. If they do not begin where these end, these are retired. */
+    void continueWith(Path other) throws IOException {
+        NavigableSet<Long> arriving = Segment.list(other);
+        Segment first = Segment.read(other, arriving.first()).orElseThrow(() -> new IOException(other + " is damaged"));
+        if (first.firstSequence() != lastSequence + 1) {
+            restartAfter(first.firstSequence() - 1, first.previousDigest());
+        }
+        force();
+        close();
+        for (long sequence : arriving) {
+            Files.move(
+                    Segment.path(other, sequence), Segment.path(directory, sequence), StandardCopyOption.ATOMIC_MOVE);
+            firsts.add(sequence);
+        }
+        keepUpTo(Long.MAX_VALUE);
     }
 
     void write(ByteBuffer[] blocks, int length, long newLastSequence, long newLastDigest) throws IOException {

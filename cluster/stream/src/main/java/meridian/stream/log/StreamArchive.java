@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import meridian.platform.disk.SharedDisk;
+import meridian.stream.block.Timelines;
 
 /**
  * Where segments go when the log is done with them. No byte that is there is ever replaced by another. The archive is the
@@ -72,7 +73,12 @@ final class StreamArchive {
         return trouble;
     }
 
-    private void moveAll() {
+    synchronized void moveAbandonedAside(Timelines history, Path aside) throws IOException {
+        AbandonedBlocks.moveAside(waitingRoom, history, aside);
+        AbandonedBlocks.moveAside(directory, history, aside);
+    }
+
+    private synchronized void moveAll() {
         anyWaits = false;
         try {
             Files.createDirectories(directory);

@@ -12,6 +12,7 @@ import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 
 /**
  * One node's copy of the stream. An append goes to a ring in memory, where readers see it at once, and reaches the
@@ -58,6 +59,28 @@ public final class StreamLog implements AutoCloseable {
         Path home = node.config().directory();
         Path archive = node.cluster().get(Setting.ARCHIVE_STREAM) == 1 ? home.resolve("stream-archive") : null;
         return new StreamLog(directoryIn(home), segmentBytes(node), mostSpares(node), archive, ring, node.background());
+    }
+
+    /** An empty log in {@code incoming/}, for blocks that nothing has proved yet. Nobody reads it, and it has no archive. */
+    public static StreamLog openIncoming(Node node) {
+        discardIncoming(node);
+        BlockRing ring = new BlockRing(ByteBuffer.allocateDirect(BlockRing.bytesFor(0)));
+        return new StreamLog(incomingOf(node), segmentBytes(node), 0, null, ring, node.background());
+    }
+
+    /** Blocks on the disk. */
+    public static void discardIncoming(Node node) {
+        try {
+            for (long first : Segment.list(incomingOf(node))) {
+                SharedDisk.delete(Segment.path(incomingOf(node), first));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot empty " + incomingOf(node), e);
+        }
+    }
+
+    private static Path incomingOf(Node node) {
+        return node.config().directory().resolve("incoming");
     }
 
     public static Path directoryIn(Path nodeDirectory) {
@@ -110,7 +133,7 @@ public final class StreamLog implements AutoCloseable {
         retainFrom = block.retainFrom();
     }
 
-    /** The same for a block that may be of another history. It releases nothing, since the archive would take that for ours. */
+    /** The same for a block that may be of another history, and so releases nothing. */
     public void appendUnproven(Block block) {
         if (block.firstSequence() != lastSequence() + 1 || block.previousDigest() != lastDigest) {
             throw new IllegalArgumentException(
@@ -172,6 +195,41 @@ public final class StreamLog implements AutoCloseable {
             adoptFiles();
         });
         cuts++;
+    }
+
+    /** Closes the other log, whose blocks have been proved to be the next of this history, and takes over its files. */
+    public void continueWith(StreamLog proved) {
+        proved.close();
+        withFiles(() -> {
+            writeAll();
+            files.continueWith(proved.directory);
+            adoptFiles();
+        });
+        cuts++;
+    }
+
+    /** Moves every block that is not of this history to that directory, from the archive too. Returns whether there was any. */
+    public boolean moveAbandonedAside(Timelines history, Path aside) {
+        if (lastBlock().filter(last -> !history.admits(last)).isEmpty()) {
+            return false;
+        }
+        withFiles(() -> {
+            writeAll();
+            files.moveAbandonedAside(history, aside);
+            adoptFiles();
+        });
+        cuts++;
+        return true;
+    }
+
+    /** Empty if there is none, or it is damaged. May read the disk. */
+    public Optional<Block> lastBlock() {
+        Block last = new Block();
+        try (SegmentReader reader = new SegmentReader(directory)) {
+            boolean found =
+                    ring.read(lastSequence(), last) || reader.read(lastSequence(), last) == SegmentReader.Result.FOUND;
+            return found ? Optional.of(last) : Optional.empty();
+        }
     }
 
     /** Goes on in an empty ring. What the old one held is then read from the files. For the appending thread. */

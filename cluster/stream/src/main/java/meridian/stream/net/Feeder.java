@@ -4,9 +4,11 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import meridian.platform.Clock;
 import meridian.platform.net.Network;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 
 /**
  * Takes blocks from one of several servers, any of which is trusted alone, while the others stand by. It prefers them
@@ -20,23 +22,15 @@ public final class Feeder implements AutoCloseable {
 
     private final Source[] sources;
     private final long[] shunnedUntilNanos;
-    private final boolean vouchedOnly;
+    private final Predicate<Source> believed;
     private int inUse;
     private int current = NONE;
     private long wantedSequence;
     private long waitingSinceNanos;
 
-    Feeder(Clock clock, Network network, List<InetSocketAddress> addresses) {
-        this(clock, network, addresses, false);
-    }
-
-    /** A relay counts only while it is {@linkplain Standing#isVouchedFor vouched for}. */
-    public static Feeder ofVouchedRelays(Clock clock, Network network, List<InetSocketAddress> relays) {
-        return new Feeder(clock, network, relays, true);
-    }
-
-    private Feeder(Clock clock, Network network, List<InetSocketAddress> addresses, boolean vouchedOnly) {
-        this.vouchedOnly = vouchedOnly;
+    /** A server counts only while it passes the test. */
+    public Feeder(Clock clock, Network network, List<InetSocketAddress> addresses, Predicate<Source> believed) {
+        this.believed = believed;
         sources = addresses.stream().map(at -> new Source(clock, network, at)).toArray(Source[]::new);
         inUse = sources.length;
         shunnedUntilNanos = new long[sources.length];
@@ -114,7 +108,22 @@ public final class Feeder implements AutoCloseable {
     }
 
     private boolean counts(Source source, long nowNanos) {
-        return source.isAlive(nowNanos) && (!vouchedOnly || source.isVouchedFor());
+        return source.isAlive(nowNanos) && believed.test(source);
+    }
+
+    /** Whether the source has the sequencers' word for its timelines now. */
+    public boolean isSourceCurrent() {
+        return current != NONE && sources[current].confirmation() == Confirmation.CURRENT;
+    }
+
+    /** The table of any relay, believed or not, that has the sequencers' word for it now; null if there is none. */
+    public Timelines currentTimelines(long nowNanos) {
+        for (Source source : sources) {
+            if (source.isAlive(nowNanos) && source.confirmation() == Confirmation.CURRENT) {
+                return source.timelines();
+            }
+        }
+        return null;
     }
 
     public boolean hasSource() {

@@ -2,8 +2,10 @@ package meridian.stream.net;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import meridian.platform.net.Link;
+import meridian.stream.block.Timelines;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -26,14 +28,17 @@ final class Frames {
     /** To the server: a number (8), which may be in its archive. The answer is one {@link #DATA} frame, perhaps empty. */
     static final byte FETCH = 6;
 
-    // The flags of a status.
+    /** From the server, before its first status and whenever they change: its {@link Timelines}. */
+    static final byte TIMELINES = 7;
+
+    // The flags of a status: one bit, and above it the {@link Confirmation}.
     static final int LEADS = 1;
-    static final int VOUCHED_FOR = 2;
+    static final int CONFIRMATION_SHIFT = 1;
 
     static final int STATUS_HEADER_BYTES = 34;
     static final int DATA_HEADER_BYTES = 5;
 
-    private static final int[] LEAST_BYTES = {1, 14, 21, 9, STATUS_HEADER_BYTES, DATA_HEADER_BYTES, 9};
+    private static final int[] LEAST_BYTES = {1, 14, 21, 9, STATUS_HEADER_BYTES, DATA_HEADER_BYTES, 9, 5};
 
     private final MutableDirectBuffer out = new ExpandableArrayBuffer();
 
@@ -65,13 +70,21 @@ final class Frames {
         out.putLong(1, oldest, LITTLE_ENDIAN);
         out.putLong(9, last, LITTLE_ENDIAN);
         out.putLong(17, retainFrom, LITTLE_ENDIAN);
-        out.putByte(25, (byte) ((standing.leads() ? LEADS : 0) | (standing.isVouchedFor() ? VOUCHED_FOR : 0)));
+        out.putByte(25, (byte)
+                ((standing.leads() ? LEADS : 0) | (standing.confirmation().ordinal() << CONFIRMATION_SHIFT)));
         out.putLong(26, standing.appliedIndex(), LITTLE_ENDIAN);
         List<Integer> voters = standing.voters();
         for (int i = 0; i < voters.size(); i++) {
             out.putInt(STATUS_HEADER_BYTES + i * Integer.BYTES, voters.get(i), LITTLE_ENDIAN);
         }
         send(link, STATUS, STATUS_HEADER_BYTES + voters.size() * Integer.BYTES);
+    }
+
+    void timelines(Link link, Timelines timelines) {
+        out.putBytes(
+                1,
+                timelines.encode(ByteBuffer.allocate(timelines.encodedBytes())).array());
+        send(link, TIMELINES, 1 + timelines.encodedBytes());
     }
 
     private void send(Link link, byte type) {

@@ -3,12 +3,16 @@ package meridian.stream.net;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.net.InetSocketAddress;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
 import meridian.platform.Miniature;
 import meridian.platform.net.Network;
 import meridian.stream.block.Block;
+import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
 import org.agrona.DirectBuffer;
 
 /** A reader's view of one {@link StreamServer}: what it says it has, and a bounded queue of what it has sent. */
@@ -40,6 +44,7 @@ public final class Source extends Connection {
     private long appliedIndex;
     private int[] voters = {};
     private int flags;
+    private Timelines timelines = Timelines.NONE;
     private boolean abreast;
     private long wantedAtLastStatus;
 
@@ -139,8 +144,22 @@ public final class Source extends Connection {
         return (flags & Frames.LEADS) != 0;
     }
 
-    boolean isVouchedFor() {
-        return known && (flags & Frames.VOUCHED_FOR) != 0;
+    public Confirmation confirmation() {
+        return known ? Confirmation.of(flags >> Frames.CONFIRMATION_SHIFT) : Confirmation.NONE;
+    }
+
+    /** Whether it is a relay whose timelines the sequencers have confirmed since its start. */
+    public boolean isConfirmed() {
+        return confirmation() != Confirmation.NONE;
+    }
+
+    /** As last heard. */
+    public Timelines timelines() {
+        return timelines;
+    }
+
+    public HistoryEnd end() {
+        return new HistoryEnd(timelines, lastSequence);
     }
 
     @Override
@@ -154,6 +173,8 @@ public final class Source extends Connection {
         byte type = Frames.typeOf(frame, offset, length);
         if (type == Frames.STATUS) {
             onStatus(frame, offset, length);
+        } else if (type == Frames.TIMELINES) {
+            onTimelines(frame, offset + 1, length - 1);
         } else if (type == Frames.DATA && frame.getInt(offset + 1, LITTLE_ENDIAN) == subscription) {
             owingSinceNanos = nowNanos;
             onData(frame, offset + Frames.DATA_HEADER_BYTES, length - Frames.DATA_HEADER_BYTES);
@@ -187,6 +208,16 @@ public final class Source extends Connection {
         readVoters(frame, offset + Frames.STATUS_HEADER_BYTES, (length - Frames.STATUS_HEADER_BYTES) / Integer.BYTES);
         abreast = lastSequence >= wantedAtLastStatus - 1;
         wantedAtLastStatus = wantedSequence;
+    }
+
+    private void onTimelines(DirectBuffer frame, int offset, int length) {
+        byte[] bytes = new byte[length];
+        frame.getBytes(offset, bytes);
+        try {
+            timelines = Timelines.decode(ByteBuffer.wrap(bytes));
+        } catch (BufferUnderflowException cutShort) {
+            close();
+        }
     }
 
     /** Allocates only when they have changed. */

@@ -1,13 +1,14 @@
 package meridian.stream.net;
 
 import java.util.List;
+import meridian.stream.block.Timelines;
 
 /** What a server's word is worth. Asked on the server's thread. */
 public interface Standing {
     /** That of one who has no vote. */
-    Standing NONE = new Fixed(List.of(), 0, false);
+    Standing NONE = new Fixed(List.of(), 0, false, Timelines.NONE);
 
-    /** The IDs, ascending, of the sequencers that vote as of {@link #appliedIndex}. Empty if this node cannot say. */
+    /** The IDs, ascending, of the sequencers that vote as of {@link #appliedIndex}. Empty unless this node vouches for its stream and timelines. */
     List<Integer> voters();
 
     /** The newest committed Raft entry that this node has applied. */
@@ -15,15 +16,13 @@ public interface Standing {
 
     boolean leads();
 
-    /** Of a sequencer: whether its stream may hold fetched blocks that nothing has proved yet. It then reports no voters. */
-    default boolean mayHoldUnprovenBlocks() {
-        return false;
+    /** Those that this node's stream belongs to. The same object until they change. */
+    Timelines timelines();
+
+    /** Of a relay. */
+    default Confirmation confirmation() {
+        return Confirmation.NONE;
     }
 
-    /** Of a relay: whether a majority of sequencers has vouched for its stream since its start. Its disk may be of another history. */
-    default boolean isVouchedFor() {
-        return false;
-    }
-
-    record Fixed(List<Integer> voters, long appliedIndex, boolean leads) implements Standing {}
+    record Fixed(List<Integer> voters, long appliedIndex, boolean leads, Timelines timelines) implements Standing {}
 }

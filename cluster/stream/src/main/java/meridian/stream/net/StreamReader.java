@@ -18,7 +18,7 @@ import meridian.stream.block.RecordCursor;
 /**
  * Reads the stream over the network from any number, and goes on following it live. Blocks come undamaged, without
  * gaps and chained to each other, but on the word of one server. That is a majority's word only if the server is a
- * relay that is {@linkplain Standing#isVouchedFor vouched for}, so no other is read, except by {@link #ofAnyKeeper}.
+ * relay that is {@linkplain Source#isConfirmed confirmed}, so no other is read, except by {@link #ofAnyKeeper}.
  */
 public final class StreamReader implements Duty {
     private static final int BYTES_PER_CYCLE = 256 << 10;
@@ -37,7 +37,7 @@ public final class StreamReader implements Duty {
     /** The first block is the one that holds {@code fromSequence}. Each is valid only during the call. */
     public StreamReader(
             Clock clock, Network network, List<InetSocketAddress> relays, long fromSequence, Consumer<Block> handler) {
-        this(clock, Feeder.ofVouchedRelays(clock, network, relays), fromSequence, handler);
+        this(clock, new Feeder(clock, network, relays, Source::isConfirmed), fromSequence, handler);
     }
 
     private StreamReader(Clock clock, Feeder feeder, long fromSequence, Consumer<Block> handler) {
@@ -51,7 +51,7 @@ public final class StreamReader implements Duty {
     /** Also reads sequencers, and relays without a quorum. The caller must check that the blocks are of its history. */
     public static StreamReader ofAnyKeeper(
             Clock clock, Network network, List<InetSocketAddress> servers, long fromSequence, Consumer<Block> handler) {
-        return new StreamReader(clock, new Feeder(clock, network, servers), fromSequence, handler);
+        return new StreamReader(clock, new Feeder(clock, network, servers, any -> true), fromSequence, handler);
     }
 
     public static StreamReader ofRecords(

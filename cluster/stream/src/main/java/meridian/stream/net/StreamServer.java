@@ -44,7 +44,7 @@ public final class StreamServer implements Duty {
     private final Block block = new Block();
     private boolean pacing;
     private long cutsSeen;
-    private boolean wasUnproven;
+    private boolean hadVote;
 
     /** For a sequencer. */
     public StreamServer(Node node, Network network, StreamLog log, Standing standing) {
@@ -78,14 +78,16 @@ public final class StreamServer implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        boolean unproven = standing.mayHoldUnprovenBlocks();
-        if (cutsSeen != log.cuts() || (unproven && !wasUnproven)) {
+        boolean hasVote = !standing.voters().isEmpty();
+        if (cutsSeen != log.cuts() || (hadVote && !hasVote)) {
             // A relay keeps our word on a block until a majority agrees, and must not hold us to one that we took back.
             // Nor may it count later blocks by a vote that we have given up. A new link begins with our status.
             cutsSeen = log.cuts();
             List.copyOf(subscribers).forEach(Subscriber::close);
+        } else if (hasVote && !hadVote) {
+            subscribers.forEach(subscriber -> subscriber.sendStatusSoon(nowNanos));
         }
-        wasUnproven = unproven;
+        hadVote = hasVote;
         long pace = standing.leads() ? historyBytesPerSecond / 2 : historyBytesPerSecond;
         int work = 0;
         pacing = false;

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import meridian.platform.net.Link;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
 
 /** One client of a {@link StreamServer}. It is only a position in the log, so a slow one holds nothing back. */
@@ -27,6 +28,7 @@ final class Subscriber {
     private long historyStartedNanos;
     private long historyDueNanos;
     private long statusDueNanos;
+    private Timelines told;
 
     Subscriber(Link link, StreamLog log, HistoryRead history, LongConsumer onUnreadable, long nowNanos) {
         this.link = link;
@@ -72,11 +74,20 @@ final class Subscriber {
         }
     }
 
+    void sendStatusSoon(long nowNanos) {
+        statusDueNanos = nowNanos;
+    }
+
     boolean inHistory() {
         return inHistory;
     }
 
     void sendStatus(long nowNanos, Frames frames, Standing standing) {
+        Timelines timelines = standing.timelines();
+        if (!timelines.equals(told)) {
+            told = timelines;
+            frames.timelines(link, timelines);
+        }
         if (nowNanos - statusDueNanos >= 0 && link.queuedBytes() < MAX_QUEUED_BYTES) {
             // A relay notices that its source has stalled by hearing that one on standby is ahead.
             statusDueNanos = nowNanos + (feed == Feed.STATUS ? STANDBY_STATUS_NANOS : STATUS_NANOS);

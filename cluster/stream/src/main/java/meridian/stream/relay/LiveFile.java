@@ -15,6 +15,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import meridian.platform.Miniature;
 import meridian.stream.log.BlockRing;
+import meridian.stream.net.Confirmation;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.broadcast.BroadcastBufferDescriptor;
@@ -28,9 +29,10 @@ final class LiveFile {
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
     private static final String PREFIX = "meridian-live-";
     private static final String POINTER = "live.path";
-    private static final long FORMAT = 0x3156_494C_524DL; // "MRLIV1"
+    private static final long FORMAT = 0x3256_494C_524DL; // "MRLIV2"
 
-    private static final int VOUCHED_FOR = 8;
+    private static final int CONFIRMATION = 8;
+    private static final int TIMELINE = 16;
     private static final int HEARTBEAT = 64;
     private static final int UPSTREAM_HEAD = 72;
     private static final int ATTESTATIONS = 128;
@@ -173,14 +175,21 @@ final class LiveFile {
         header.putLongRelease(HEARTBEAT, header.getLong(HEARTBEAT) + 1);
     }
 
-    void vouch() {
-        if (!isVouchedFor()) {
-            header.putLongRelease(VOUCHED_FOR, 1);
+    /** Writes only what has changed, since every reader keeps this cache line. */
+    void confirm(Confirmation confirmation, long timelineId) {
+        if (confirmation != confirmation() || timelineId != timelineId()) {
+            header.putLongRelease(TIMELINE, timelineId);
+            header.putIntRelease(CONFIRMATION, confirmation.ordinal());
         }
     }
 
-    boolean isVouchedFor() {
-        return header.getLongVolatile(VOUCHED_FOR) != 0;
+    Confirmation confirmation() {
+        return Confirmation.of(header.getIntVolatile(CONFIRMATION));
+    }
+
+    /** The newest in the relay's file of timelines. */
+    long timelineId() {
+        return header.getLongVolatile(TIMELINE);
     }
 
     long heartbeat() {

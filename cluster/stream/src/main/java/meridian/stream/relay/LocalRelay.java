@@ -7,8 +7,11 @@ import java.util.concurrent.TimeUnit;
 import meridian.stream.StreamTail.AttestationHandler;
 import meridian.stream.Verdict;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
+import meridian.stream.log.TimelinesFile;
+import meridian.stream.net.Confirmation;
 import meridian.stream.net.RelayConnection;
 import org.agrona.concurrent.broadcast.BroadcastReceiver;
 
@@ -21,7 +24,9 @@ public final class LocalRelay implements AutoCloseable {
     private final SegmentReader files;
     private LiveFile live;
     private BroadcastReceiver attestations;
+    private Timelines timelines = Timelines.NONE;
     private long heartbeat;
+    private boolean beating;
     private long sequenceWhenFound;
     private long filesDueNanos;
 
@@ -34,7 +39,8 @@ public final class LocalRelay implements AutoCloseable {
 
     /** If the relay has been still since the last call, looks whether it has been replaced. */
     public void upkeep() {
-        if (live != null && live.heartbeat() != heartbeat) {
+        beating = live != null && live.heartbeat() != heartbeat;
+        if (beating) {
             heartbeat = live.heartbeat();
             return;
         }
@@ -44,6 +50,7 @@ public final class LocalRelay implements AutoCloseable {
                 close();
                 live = LiveFile.openForReading(published);
                 attestations = new BroadcastReceiver(live.attestations());
+                heartbeat = live.heartbeat();
                 sequenceWhenFound = lastSequence();
             }
         } catch (IOException | InvalidPathException stoppedOrWiped) {
@@ -109,16 +116,29 @@ public final class LocalRelay implements AutoCloseable {
 
     /** 0 if the relay has nothing, cannot be found, or has only what it found on its disk, which may be of another history. */
     public long lastSequence() {
-        return isVouchedFor() ? live.ring().lastSequence() : 0;
+        return isConfirmed() ? live.ring().lastSequence() : 0;
     }
 
     public long oldestSequence() {
-        return isVouchedFor() ? live.ring().oldestSequence() : 1;
+        return isConfirmed() ? live.ring().oldestSequence() : 1;
     }
 
-    /** See {@link meridian.stream.net.Standing#isVouchedFor}. */
-    public boolean isVouchedFor() {
-        return live != null && live.isVouchedFor();
+    /** Whether the sequencers have confirmed its timelines since its start. */
+    public boolean isConfirmed() {
+        return live != null && live.confirmation() != Confirmation.NONE;
+    }
+
+    /** Whether it runs, and has their word for them now. The memory of a relay that was killed goes on saying that it has. */
+    public boolean isCurrent() {
+        return beating && live != null && live.confirmation() == Confirmation.CURRENT;
+    }
+
+    /** For a relay that {@link #isConfirmed}. Reads its file when they have changed. */
+    public Timelines timelines() {
+        if (live.timelineId() != timelines.currentId()) {
+            timelines = TimelinesFile.read(directory);
+        }
+        return timelines;
     }
 
     /** Beyond the last if the relay is itself catching up. */

@@ -9,6 +9,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 import meridian.stream.net.Feed;
 import meridian.stream.net.Source;
 
@@ -64,6 +65,24 @@ final class Quorum implements AutoCloseable {
             }
         }
         return null;
+    }
+
+    /** The table that a majority reports at this moment, or null. */
+    Timelines agreedTimelines(long nowNanos) {
+        for (int i = 0; i < sources.length; i++) {
+            if (isVoting(i, nowNanos) && reportsOf(sources[i].timelines().currentId(), nowNanos) >= voters.majority()) {
+                return sources[i].timelines();
+            }
+        }
+        return null;
+    }
+
+    private int reportsOf(long timelineId, long nowNanos) {
+        int count = 0;
+        for (int i = 0; i < sources.length; i++) {
+            count += isVoting(i, nowNanos) && sources[i].timelines().currentId() == timelineId ? 1 : 0;
+        }
+        return count;
     }
 
     private int votesFor(long digest) {

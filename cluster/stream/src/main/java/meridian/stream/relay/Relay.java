@@ -8,6 +8,7 @@ import meridian.platform.Node;
 import meridian.platform.memory.HeapKeeper;
 import meridian.platform.net.Network;
 import meridian.stream.log.StreamLog;
+import meridian.stream.net.Confirmation;
 import meridian.stream.net.Source;
 import meridian.stream.net.StreamServer;
 
@@ -46,8 +47,9 @@ public final class Relay implements Duty {
         node.admin()
                 .gauge(
                         "stream_trusted",
-                        "1 once the sequencers have vouched for this relay's stream since its start",
-                        () -> upstream.isVouchedFor() ? 1 : 0);
+                        "1 once the sequencers have confirmed this relay's timelines since its start",
+                        () -> isConfirmed() ? 1 : 0);
+        node.admin().fact("timeline_current", () -> upstream.confirmation() == Confirmation.CURRENT ? 1 : 0);
         node.admin().readiness("stream", () -> upstream.whyNoMajority().or(this::whyNotReady));
         node.admin().readiness("shared_memory", shared::whyNotReady);
     }
@@ -56,11 +58,10 @@ public final class Relay implements Duty {
     public int doWork(long nowNanos) {
         heapKeeper.poll(nowNanos, 0);
         int work = upstream.pull(nowNanos);
-        if (upstream.isVouchedFor()) {
-            shared.vouch();
-        }
+
         work += server.doWork(nowNanos);
         upstream.plan(nowNanos);
+        shared.confirm(upstream.confirmation(), upstream.timelines().currentId());
         shared.beat(upstream.head(), log, nowNanos);
         return work;
     }
@@ -69,6 +70,10 @@ public final class Relay implements Duty {
     public long idleNanos() {
         // With no room the disk is awaited, and it wakes nobody.
         return log.hasRoom() ? server.idleNanos() : Duty.super.idleNanos();
+    }
+
+    private boolean isConfirmed() {
+        return upstream.confirmation() != Confirmation.NONE;
     }
 
     private long head() {
@@ -84,8 +89,8 @@ public final class Relay implements Duty {
         if (behind > Source.FAR_BEHIND || log.lastSequence() == 0) {
             return Optional.of("catching up: " + behind + " messages behind");
         }
-        // No replica reads it until then. A leader ticks, so a sound relay does not wait long even in an idle venue.
-        return upstream.isVouchedFor()
+        // No replica reads it until then.
+        return isConfirmed()
                 ? Optional.empty()
                 : Optional.of("waiting for the sequencers to vouch for its stream, which ends at " + log.lastSequence()
                         + "; theirs ends at " + upstreamHead);

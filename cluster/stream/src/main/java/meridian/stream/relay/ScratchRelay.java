@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import meridian.stream.StreamTail.AttestationHandler;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.BlockRing;
+import meridian.stream.net.Confirmation;
 
 /** A relay's shared memory with no files and no sequencers behind it, for a node that is warming up. */
 public final class ScratchRelay implements AutoCloseable {
@@ -17,7 +19,7 @@ public final class ScratchRelay implements AutoCloseable {
         live = LiveFile.create(directory, BlockRing.bytesFor(Long.MAX_VALUE));
         live.ring().oldestSequence(1);
         attestations = Attestations.writer(live);
-        live.vouch();
+        live.confirm(Confirmation.CURRENT, Timelines.NO_ID);
         live.publish(directory);
     }
 

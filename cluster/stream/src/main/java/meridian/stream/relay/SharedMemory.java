@@ -8,6 +8,7 @@ import meridian.platform.Node;
 import meridian.stream.StreamTail.AttestationHandler;
 import meridian.stream.log.BlockRing;
 import meridian.stream.log.StreamLog;
+import meridian.stream.net.Confirmation;
 
 /**
  * A relay's {@link LiveFile}, made again if somebody deletes it. Replicas that have it mapped would notice nothing, but none could
@@ -47,9 +48,9 @@ final class SharedMemory implements AttestationHandler {
         attestations.onAttestation(witnessId, sequence, chain);
     }
 
-    /** Only from now on do replicas read the stream here. Call it in every cycle, since the memory may be made again. */
-    void vouch() {
-        live.vouch();
+    /** Replicas read only a confirmed stream. Call it in every cycle, since the memory may be made again. */
+    void confirm(Confirmation confirmation, long timelineId) {
+        live.confirm(confirmation, timelineId);
     }
 
     /** Call it in every cycle. */

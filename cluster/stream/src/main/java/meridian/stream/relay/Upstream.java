@@ -9,14 +9,16 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
+import meridian.stream.net.Confirmation;
 import meridian.stream.net.Feeder;
 import meridian.stream.net.Source;
 import meridian.stream.net.Standing;
 
 /**
- * Fills a relay's log. A block is taken on the word of a majority of sequencers, or of one relay, which has had such a
- * word since its start. Hearing a block twice does no harm, so a second way in is simply opened beside one that seems stuck.
+ * Fills a relay's log. A block is taken on the word of a majority of sequencers, or of one relay in the same timeline, and only
+ * if it lies within this relay's timelines. Hearing a block twice does no harm, so a second way in is simply opened beside one that seems stuck.
  */
 final class Upstream implements Standing, AutoCloseable {
     private static final int BYTES_PER_CYCLE = 256 << 10;
@@ -33,8 +35,13 @@ final class Upstream implements Standing, AutoCloseable {
     /** Long enough for a relay that has been starved to have asked the sequencers itself. */
     private static final long NO_MAJORITY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** How long a block from a relay that hears the sequencers stands in for their word. The leader ticks several times in it. */
+    private static final long PASSED_ON_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
     private final Node node;
     private final StreamLog log;
+    private final RelayTimelines table;
+    private final long startedNanos;
     private final boolean isRoot;
     private final Quorum sequencers;
     private final Feeder relays;
@@ -49,7 +56,11 @@ final class Upstream implements Standing, AutoCloseable {
     /** When there was last a reason for having no new block, other than a missing majority. */
     private long excusedNanos;
 
-    private volatile boolean vouchedFor;
+    private long passedOnNanos;
+
+    private boolean believesEarlierWord;
+
+    private volatile Confirmation confirmation = Confirmation.NONE;
     private volatile long head;
     private volatile String noMajority;
 
@@ -57,18 +68,22 @@ final class Upstream implements Standing, AutoCloseable {
         RelayTree place = RelayTree.placeOf(node.config(), node.cluster().nodes(NodeRole.RELAY));
         this.node = node;
         this.log = log;
+        this.table = new RelayTimelines(node, log);
         this.isRoot = place.isRoot();
         this.sequencers = new Quorum(node, network);
-        this.relays = Feeder.ofVouchedRelays(
+        this.relays = new Feeder(
                 node.clock(),
                 network,
                 Stream.concat(place.upstream().stream(), place.others().stream())
                         .map(NodeConfig::peerAddress)
-                        .toList());
+                        .toList(),
+                this::believes);
         this.usualRelays = place.upstream().size();
         this.allRelays = usualRelays + place.others().size();
         this.nextSequence = log.lastSequence() + 1;
         this.progressNanos = node.clock().nanoTime();
+        this.startedNanos = progressNanos;
+        this.passedOnNanos = progressNanos - PASSED_ON_NANOS;
         this.levelNanos = progressNanos;
         this.plannedNanos = progressNanos - PLAN_NANOS;
         this.detourUntilNanos = progressNanos - DETOUR_NANOS;
@@ -98,32 +113,68 @@ final class Upstream implements Standing, AutoCloseable {
         return blocks;
     }
 
-    /** Until this relay is vouched for, a difference may be its own disk's. */
+    /** Until its timelines are confirmed, a difference may be its own disk's. */
     private void auditSequencers() {
-        if (vouchedFor) {
+        if (confirmation != Confirmation.NONE) {
             sequencers.audit(log.lastSequence(), log.lastDigest());
         }
     }
 
     private Block nextBlock(long nowNanos) {
         Block block = sequencers.blockAt(nextSequence);
+        if (block != null && (confirmation == Confirmation.NONE || !table.get().admits(block))) {
+            block = null; // Their timelines come first.
+        }
         if (block != null && !fits(block)) {
             node.halt("the stream in " + log.directory() + " is not the sequencers' history at " + log.lastSequence()
-                    + "; if it is another cluster's, move it away");
+                    + "; move it away");
             return null;
         }
         if (block != null) {
-            vouchedFor = true;
+
             return block;
         }
         block = relays.blockAt(nextSequence, nowNanos);
-        if (block != null && !fits(block)) {
+        if (block != null && !(table.get().admits(block) && fits(block))) {
             // One of us is wrong. If we are, we starve, ask the sequencers, and find out.
             relays.distrust(nowNanos);
             return null;
         }
-        vouchedFor |= block != null;
+        if (block != null && relays.isSourceCurrent()) {
+            passedOnNanos = nowNanos;
+        }
         return block;
+    }
+
+    private boolean believes(Source relay) {
+        return relay.timelines().currentId() == table.get().currentId()
+                && (relay.confirmation() == Confirmation.CURRENT || (relay.isConfirmed() && believesEarlierWord));
+    }
+
+    /** A relay that cannot reach a majority takes its word from one that can, but never so as to give up a timeline. */
+    private void reviewTimelines(long nowNanos) {
+        Timelines agreed = sequencers.agreedTimelines(nowNanos);
+        Timelines told = agreed != null ? agreed : relays.currentTimelines(nowNanos);
+        boolean confirmed = confirmation != Confirmation.NONE;
+        boolean isNews =
+                told != null && (!confirmed || told.currentId() != table.get().currentId());
+        if (isNews && (agreed != null || told.continues(table.get()))) {
+            if (table.adopt(told)) {
+                nextSequence = log.lastSequence() + 1;
+                close();
+            }
+            confirmed |= told.currentId() == table.get().currentId();
+        }
+        boolean hearsMajority =
+                agreed != null && agreed.currentId() == table.get().currentId();
+        if (confirmed) {
+            confirmation = hearsMajority || nowNanos - passedOnNanos < PASSED_ON_NANOS
+                    ? Confirmation.CURRENT
+                    : Confirmation.EARLIER;
+        }
+        // After a start, the sequencers have their say before any relay that may have run on while its records were
+        // given up.
+        believesEarlierWord = confirmed || nowNanos - startedNanos > STARVED_NANOS;
     }
 
     private boolean fits(Block block) {
@@ -137,6 +188,7 @@ final class Upstream implements Standing, AutoCloseable {
             return;
         }
         plannedNanos = nowNanos;
+        reviewTimelines(nowNanos);
         skipWhatIsGone(nowNanos);
         long stalledNanos = nowNanos - progressNanos;
         if (stalledNanos > STARVED_NANOS || relays.source() >= usualRelays) {
@@ -178,7 +230,7 @@ final class Upstream implements Standing, AutoCloseable {
     private boolean planAsChild(long stalledNanos, long nowNanos) {
         relays.follow(nextSequence, true, nowNanos);
         long patienceNanos = nowNanos - detourUntilNanos < DETOUR_NANOS ? STARVED_AGAIN_NANOS : STARVED_NANOS;
-        if (!relays.hasSource() || stalledNanos > patienceNanos) {
+        if (!relays.hasSource() || stalledNanos > patienceNanos || nowNanos - passedOnNanos >= PASSED_ON_NANOS) {
             detourUntilNanos = nowNanos + DETOUR_NANOS;
         }
         return isOnDetour(nowNanos);
@@ -204,8 +256,13 @@ final class Upstream implements Standing, AutoCloseable {
     }
 
     @Override
-    public boolean isVouchedFor() {
-        return vouchedFor;
+    public Confirmation confirmation() {
+        return confirmation;
+    }
+
+    @Override
+    public Timelines timelines() {
+        return table.get();
     }
 
     @Override

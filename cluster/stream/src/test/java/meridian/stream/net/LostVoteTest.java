@@ -15,6 +15,7 @@ import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -74,8 +75,8 @@ class LostVoteTest implements Standing {
     }
 
     @Override
-    public boolean mayHoldUnprovenBlocks() {
-        return fetching;
+    public Timelines timelines() {
+        return Timelines.NONE;
     }
 
     @Override

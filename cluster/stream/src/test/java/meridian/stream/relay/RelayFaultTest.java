@@ -66,6 +66,7 @@ class RelayFaultTest {
     @Test
     void aRelayCatchesUpFromAnotherWithNoSequencerUp() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.await("it knows the timeline", () -> cluster.number("relay-2", "stream_trusted") == 1);
             cluster.stop("relay-2");
             cluster.commit(400_000);
             cluster.awaitRelay("relay-1");
@@ -231,7 +232,7 @@ class RelayFaultTest {
     }
 
     @Test
-    void aRelayWithAnotherClustersDiskHalts() {
+    void aRelayWithAnotherClustersStreamMovesItAside() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
             cluster.commit(1_000);
             cluster.awaitReplica();
@@ -239,31 +240,56 @@ class RelayFaultTest {
             IoUtil.delete(cluster.config("relay-2").directory().toFile(), false);
             try (var node = LiveNode.embedded(cluster.node("relay-1").cluster(), "relay-2");
                     StreamLog foreign = StreamLog.open(node)) {
-                foreign.append(History.block(1, Block.INITIAL_DIGEST, 0, 1));
-                History.extend(foreign, 2_000, 0);
+
+                History.extendAsForeign(foreign, 2_000);
             }
 
             cluster.start("relay-2");
             cluster.expectReplicaStaysAt(1_000);
             cluster.commit(2_000);
 
-            cluster.await("relay-2 halts", cluster.node("relay-2").haltReason()::isDone);
+            cluster.awaitEvent("relay-2", "stream_abandoned");
             cluster.awaitReplica();
-            assertThat(cluster.events("matching-1")).contains("stream_forked");
+            cluster.stop("relay-1");
+            cluster.seek(1);
+            cluster.awaitReplica();
         }
     }
 
-    /** One has more of it than the other, which could therefore add blocks. The sequencers have yet to come so far. */
+    /** Only a fault in a majority of the sequencers can do this. */
+    @Test
+    void aRelayThatDiffersWithinATimelineHalts() {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+            cluster.stop("relay-1");
+            IoUtil.delete(cluster.config("relay-1").directory().toFile(), false);
+            try (var node = LiveNode.embedded(cluster.node("matching-1").cluster(), "relay-1");
+                    StreamLog wrong = StreamLog.open(node)) {
+                wrong.append(History.block(1, Block.INITIAL_DIGEST, 0, 1));
+                History.extend(wrong, 2_000, 0);
+            }
+            cluster.start("relay-1");
+            cluster.awaitEvent("matching-1", "stream_forked");
+
+            cluster.commit(2_000);
+
+            cluster.await("it halts", cluster.node("relay-1").haltReason()::isDone);
+            cluster.expectReplicaStaysAt(1_000);
+        }
+    }
+
+    /** One has more of it than the other, which could therefore add blocks. Neither reaches the sequencers. */
     @Test
     void twoRelaysWithAnotherClustersDisksDoNotVouchForEachOther() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
-            cluster.stop("relay-1", "relay-2");
+            cluster.stop("relay-1", "relay-2", "sequencer-2", "sequencer-3");
             for (int number = 1; number <= 2; number++) {
                 IoUtil.delete(cluster.config("relay-" + number).directory().toFile(), false);
                 try (var node = LiveNode.embedded(cluster.node("matching-1").cluster(), "relay-" + number);
                         StreamLog foreign = StreamLog.open(node)) {
-                    foreign.append(History.block(1, Block.INITIAL_DIGEST, 0, 1));
-                    History.extend(foreign, 1_000 * number, 0);
+
+                    History.extendAsForeign(foreign, 1_000 * number);
                 }
             }
             cluster.start("relay-1");
@@ -280,7 +306,7 @@ class RelayFaultTest {
 
             cluster.stop("relay-1", "relay-2");
             IoUtil.delete(cluster.config("relay-1").directory().toFile(), false);
-            cluster.start("relay-1");
+            List.of("relay-1", "sequencer-2", "sequencer-3").forEach(cluster::start);
             cluster.commit(3_000);
             cluster.awaitReplica();
         }
@@ -326,20 +352,18 @@ class RelayFaultTest {
     }
 
     @Test
-    void norDoesItSayThatItIsReady() {
+    void norDoesItSayThatItIsReadyWhileItHoldsThem() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
             putAForeignRelayAhead(cluster);
             var admin = cluster.node("relay-2").admin();
-            long endNanos = System.nanoTime() + 30_000_000_000L;
-            cluster.await(
-                    "it is ready, or has long not been",
-                    () -> admin.reasonsNotReady().isEmpty() || System.nanoTime() - endNanos > 0);
+            cluster.await("it is ready", () -> admin.reasonsNotReady().isEmpty());
 
-            assertThat(System.nanoTime() - endNanos).as("it was never ready").isPositive();
+            assertThat(cluster.number("relay-2", "sequence")).isBetween(1L, 1_000L);
+            assertThat(cluster.events("relay-2")).contains("stream_abandoned");
         }
     }
 
-    /** It cannot halt, since the sequencers have not come as far as it begins. */
+    /** No block contradicts it, since the sequencers have not come as far as it begins. */
     private static void putAForeignRelayAhead(StreamCluster cluster) {
         cluster.commit(1_000);
         cluster.awaitRelay("relay-1");
@@ -349,7 +373,7 @@ class RelayFaultTest {
         try (var node = LiveNode.embedded(cluster.node("relay-1").cluster(), "relay-2");
                 StreamLog foreign = StreamLog.open(node)) {
             foreign.restartAfter(50_000, 7);
-            History.extend(foreign, 52_000, 0);
+            History.extendAsForeign(foreign, 52_000);
         }
         cluster.start("relay-2");
     }

@@ -2,6 +2,7 @@ package meridian.operator.cli.nodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import meridian.operator.OperatorException;
@@ -153,13 +154,21 @@ public final class SequencerCommands {
         @Parameters(paramLabel = "SEQUENCER", description = "The one with the best log.")
         private String name;
 
+        @Option(
+                names = "--lost",
+                split = ",",
+                paramLabel = "RELAY",
+                description = "Relays whose disks are gone. Every other has to answer.")
+        private List<String> lost = new ArrayList<>();
+
         @Option(names = "--reason", required = true, description = "For the audit trail.")
         private String reason;
 
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
-            JsonNode result = cluster.action(cluster.node(name), "put-back", Map.of("reason", reason));
+            JsonNode result = cluster.action(
+                    cluster.node(name), "put-back", Map.of("reason", reason, "lost", String.join(",", lost)));
             out().printf(
                             "%s holds every record up to %d again.%n",
                             name, result.path("sequence").asLong());

@@ -1,0 +1,91 @@
+package meridian.sequencer.apply;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
+import meridian.stream.net.Feed;
+import meridian.stream.net.Source;
+
+/** The relay whose records are to be put back: that which has the most, if no other disk contradicts it. */
+public record RelayChoice(NodeConfig relay, long lastSequence) {
+    /** For a relay that neither answers nor refuses the connection. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long POLL_NANOS = 1_000_000;
+
+    /**
+     * Blocks. Any one relay may be alone in knowing that a branch was given up, so all have to answer.
+     *
+     * @param ahead the relays that were found to hold what the log would not give
+     * @param lost the relays whose disks an operator has declared gone
+     * @param known the timelines that this member knows to be committed
+     * @param sequencers where the history of each ends, by name
+     */
+    public static RelayChoice make(
+            Node node, Set<NodeConfig> ahead, Set<NodeConfig> lost, Timelines known, Map<String, HistoryEnd> sequencers)
+            throws IOException {
+        Map<NodeConfig, Source> answers = ask(node);
+        for (NodeConfig relay : node.cluster().nodes(NodeRole.RELAY)) {
+            if (answers.containsKey(relay) && lost.contains(relay)) {
+                throw new IOException(
+                        relay.name() + " answers, so it is not lost. If its history is a wrong one, stop it");
+            } else if (!answers.containsKey(relay) && !lost.contains(relay)) {
+                throw new IOException(
+                        relay.name()
+                                + " does not answer, and may hold later records than any other. Start it, or if its disk is gone, name it with --lost");
+            }
+        }
+        answers.values().removeIf(answer -> known.hasGivenUp(answer.end()));
+        Map<String, HistoryEnd> ends = new LinkedHashMap<>(sequencers);
+        answers.forEach((relay, answer) -> ends.put(relay.name(), answer.end()));
+        NodeConfig chosen = answers.keySet().stream()
+                .filter(ahead::contains)
+                .max(Comparator.comparingLong(relay -> answers.get(relay).lastSequence()))
+                .orElseThrow(() -> new IOException("no relay that answers holds records that this sequencer lacks"));
+        HistoryEnd end = ends.get(chosen.name());
+        for (Map.Entry<String, HistoryEnd> other : ends.entrySet()) {
+            if (end.forksFrom(other.getValue())) {
+                throw new IOException(chosen.name() + " holds another history than " + other.getKey()
+                        + ": the first goes " + end + ", and the second " + other.getValue()
+                        + ". Find out which is wrong, as the runbook for a lost quorum says");
+            }
+        }
+        return new RelayChoice(chosen, answers.get(chosen).lastSequence());
+    }
+
+    /** The sources are closed, and keep what they last heard. */
+    private static Map<NodeConfig, Source> ask(Node node) {
+        Map<NodeConfig, Source> answers = new TreeMap<>(Comparator.comparingInt(NodeConfig::id));
+        try (Network network = node.newNetwork()) {
+            Map<NodeConfig, Source> awaited = new LinkedHashMap<>();
+            node.cluster()
+                    .nodes(NodeRole.RELAY)
+                    .forEach(relay -> awaited.put(relay, new Source(node.clock(), network, relay.peerAddress())));
+            long endNanos = node.clock().nanoTime() + PATIENCE_NANOS;
+            while (!awaited.isEmpty() && node.clock().nanoTime() - endNanos < 0) {
+                network.poll(POLL_NANOS);
+                long nowNanos = node.clock().nanoTime();
+                awaited.forEach((relay, source) -> {
+                    source.follow(Feed.STATUS, 1, nowNanos);
+                    if (source.isAlive(nowNanos)) {
+                        answers.put(relay, source);
+                    }
+                });
+                awaited.entrySet()
+                        .removeIf(asked -> answers.containsKey(asked.getKey())
+                                || asked.getValue().wasTurnedAway());
+            }
+        }
+        return answers;
+    }
+}

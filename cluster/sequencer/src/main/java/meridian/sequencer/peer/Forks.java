@@ -1,0 +1,71 @@
+package meridian.sequencer.peer;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * What a sequencer can tell of disks whose histories have parted, its own included. Raft compares only terms and indices, which two
+ * branches can share, so such members do not speak to each other. Any thread may call.
+ */
+public final class Forks {
+    /** No change of members ends in fewer. So a disk with fewer may be from before the cluster grew, and a majority by itself. */
+    private static final int FEWEST_VOTERS = 3;
+
+    private final Roll roll;
+    private final List<Peer> peers;
+    private volatile List<Integer> voters = List.of();
+    private volatile boolean mayBeOutnumbered = true;
+
+    Forks(Roll roll, List<Peer> peers) {
+        this.roll = roll;
+        this.peers = peers;
+    }
+
+    /** @param ownVoters by this member's own log */
+    public void review(List<Integer> ownVoters) {
+        voters = ownVoters;
+        mayBeOutnumbered =
+                !awaited().isEmpty() || 2 * ids(Peer::hasAnotherHistory).size() > peers.size() + 1;
+    }
+
+    /** Whether the venue's history may be with sequencers that this one's voters can do without. */
+    public boolean mayOutnumberIt() {
+        return mayBeOutnumbered;
+    }
+
+    /** Whether this member's history could lead to more than one of its peers'. */
+    public boolean offerItSeveral() {
+        return ids(Peer::hasAnotherHistory).isEmpty() && !atOddsWithEachOther().isEmpty();
+    }
+
+    /** Why nobody should say where history ends until the disks have been looked at. */
+    public Optional<String> doubt() {
+        String cause = ", so some disk is of an abandoned timeline. Its own goes " + roll.history();
+        if (!ids(Peer::hasAnotherHistory).isEmpty()) {
+            return Optional.of("sequencers " + ids(Peer::hasAnotherHistory) + " have another history" + cause);
+        } else if (offerItSeveral()) {
+            return Optional.of("sequencers " + atOddsWithEachOther() + " do not all have the same history" + cause);
+        }
+        return voters.isEmpty() || awaited().isEmpty()
+                ? Optional.empty()
+                : Optional.of("its disk has only the voters " + voters + ", so until sequencers " + awaited()
+                        + " have answered that they hold no more, it may be an old one");
+    }
+
+    private List<Integer> atOddsWithEachOther() {
+        return ids(peer -> peers.stream().anyMatch(other -> other.history().forksFrom(peer.history())));
+    }
+
+    private List<Integer> awaited() {
+        List<Integer> own = voters;
+        return own.size() >= FEWEST_VOTERS
+                ? List.of()
+                : ids(peer -> !own.contains(peer.id())
+                        && !(peer.hasGreeted() && roll.history().includes(peer.history())));
+    }
+
+    private List<Integer> ids(Predicate<Peer> test) {
+        return peers.stream().filter(test).map(Peer::id).toList();
+    }
+}

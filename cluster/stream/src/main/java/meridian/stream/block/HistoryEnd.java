@@ -1,0 +1,56 @@
+package meridian.stream.block;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+
+/** The last record that a node knows to have been committed, with the timelines that lead to it. */
+public record HistoryEnd(Timelines timelines, long sequence) {
+    public static final HistoryEnd NONE = new HistoryEnd(Timelines.NONE, 0);
+
+    /** A node that knows of a timeline knows of its first record, even if it does not hold that. */
+    public HistoryEnd {
+        if (!timelines.isEmpty()) {
+            sequence = Math.max(
+                    sequence, timelines.all().get(timelines.all().size() - 1).firstSequence());
+        }
+    }
+
+    public long timelineId() {
+        return timelines.currentId();
+    }
+
+    /** Whether everything up to the other end is a part of this history. */
+    public boolean includes(HistoryEnd other) {
+        return other.timelines.isEmpty()
+                || (other.sequence <= sequence
+                        && (timelineId() == other.timelineId()
+                                || timelines.idAt(other.sequence) == other.timelineId()));
+    }
+
+    /** Whether each has records that the other's history can never have. */
+    public boolean forksFrom(HistoryEnd other) {
+        return !includes(other) && !other.includes(this);
+    }
+
+    public int encodedBytes() {
+        return timelines.encodedBytes() + Long.BYTES;
+    }
+
+    public ByteBuffer encode(ByteBuffer out) {
+        return timelines.encode(out).putLong(sequence);
+    }
+
+    /** Bytes that end early say nothing. */
+    public static HistoryEnd decode(ByteBuffer in) {
+        try {
+            return new HistoryEnd(Timelines.decode(in), in.getLong());
+        } catch (BufferUnderflowException cutShort) {
+            return NONE;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "up to " + sequence + " in " + timelines;
+    }
+}
