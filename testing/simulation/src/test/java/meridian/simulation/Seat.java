@@ -51,6 +51,15 @@ public final class Seat implements ReplicatedLog, CommittedLog {
         }
     }
 
+    /** Of what a later life can inherit. */
+    Seat copy() {
+        Seat copy = new Seat(log, node, peers, checkpoints, wakeUp);
+        copy.firstIndex = firstIndex;
+        copy.lastIndex = lastIndex;
+        copy.wiped = wiped;
+        return copy;
+    }
+
     void wipe() {
         wiped = true;
     }

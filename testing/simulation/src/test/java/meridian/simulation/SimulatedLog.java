@@ -30,6 +30,7 @@ public final class SimulatedLog {
     private static final int MISSED_HEARTBEATS = 6;
     private static final int USUAL_ENTRIES_IN_FLIGHT = 4;
 
+    private final long seed;
     private final Scheduler scheduler;
     private final Trace trace;
     private final Membership membership;
@@ -42,7 +43,8 @@ public final class SimulatedLog {
     private Seat leader;
     private int missedHeartbeats;
 
-    SimulatedLog(Scheduler scheduler, Trace trace, List<NodeConfig> members, Consumer<Committed> onCommit) {
+    SimulatedLog(long seed, Scheduler scheduler, Trace trace, List<NodeConfig> members, Consumer<Committed> onCommit) {
+        this.seed = seed;
         this.scheduler = scheduler;
         this.trace = trace;
         this.onCommit = onCommit;
@@ -161,11 +163,13 @@ public final class SimulatedLog {
                 .toList());
     }
 
-    /** Terms never repeat here, so they make IDs that are as good as random. */
+    /** Two runs of one seed share an ID only if they begin the timeline at the same instant. */
     private TimelineStart newTimeline() {
         trace.note(leader.name(), "timeline", "begun in term " + term);
         return new TimelineStart(
-                new SplittableRandom(term).nextLong(1, Long.MAX_VALUE), ClusterConfig.NOT_FOUNDED, false);
+                new SplittableRandom(seed << Integer.SIZE ^ scheduler.nanoTime()).nextLong(1, Long.MAX_VALUE),
+                ClusterConfig.NOT_FOUNDED,
+                false);
     }
 
     private boolean hasVotes(Seat candidate) {
@@ -173,6 +177,24 @@ public final class SimulatedLog {
                 .filter(candidate::talksWith)
                 .map(Seat::id)
                 .toList());
+    }
+
+    /** While every member is down. Returns what takes all their logs back to this moment, whatever has been committed since. */
+    Runnable backUp() {
+        List<Committed> savedEntries = List.copyOf(entries);
+        long savedIndex = committedIndex;
+        List<Seat> savedSeats = seats.values().stream().map(Seat::copy).toList();
+        return () -> {
+            entries.clear();
+            entries.addAll(savedEntries);
+            committedIndex = savedIndex;
+            savedSeats.forEach(seat -> seats.put(seat.id(), seat.copy()));
+            depose();
+        };
+    }
+
+    long committedIndex() {
+        return committedIndex;
     }
 
     /** The member's next life starts without entries. */

@@ -53,7 +53,7 @@ final class Venue implements AutoCloseable {
         oversleepNanos = scheduler.nanosBetweenMicros(15_000, 60_000);
         latencyNanos = scheduler.nanosBetweenMicros(100, 5_000);
         cluster = change.apply(drawCluster(seed, layout));
-        log = new SimulatedLog(scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
+        log = new SimulatedLog(seed, scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
         machines = cluster.nodes().stream().map(node -> new Machine(this, node)).toList();
         clients = new Clients(scheduler, oracle, trace, newProcess("the clients", newHost(0)), cluster);
     }
