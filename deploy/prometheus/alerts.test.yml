@@ -53,6 +53,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="RelayWithoutMajority",node="b"}', value: 1}
 
+  - name: a relay moves records of an abandoned timeline aside
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_stream_abandoned{node="a"}', values: 0x4 1x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="RecordsWereGivenUp",node="a"}', value: 1}
+
   - name: a witness is fenced and stays away, one replica is cut off, and then all output stops
     interval: 1m
     input_series:

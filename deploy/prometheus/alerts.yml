@@ -19,6 +19,12 @@ groups:
         annotations:
           summary: No majority of sequencers vouches for the stream at {{ $labels.node }}, so its machine's replicas may be stopped
           runbook: runbooks/lost-quorum.md
+      - alert: RecordsWereGivenUp
+        expr: meridian_stream_abandoned == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} held records that are not in the venue's history. Clients may have heard of them"
+          runbook: runbooks/lost-quorum.md
       - alert: NoWitnessMajority
         expr: count(meridian_uncertified == 1) >= count(meridian_uncertified) / 2
         for: 15s

@@ -176,8 +176,10 @@ class Cluster:
         return [node for node in self.nodes.values() if node.role == role]
 
     def form(self):
+        founders = [node.name for node in self.of("sequencer")]
+        subprocess.run([self.launcher, "found", *founders, "-c", self.file], stdout=subprocess.DEVNULL, check=True)
         for node in self.nodes.values():
-            node.start(*["--new-cluster"] * (node.role == "sequencer"))
+            node.start()
         self.await_ready()
 
     def await_ready(self):

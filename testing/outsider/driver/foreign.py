@@ -10,6 +10,7 @@ def give_foreign_disks(trial, nodes):
     for node in nodes:
         node.wipe()
         shell(f"cp -a --sparse=always {node.foreign_copy} {node.directory}")
+        (node.directory / "cluster").unlink()  # With it, the node would simply refuse to start.
         trial.say("foreign disk", node)
 
 

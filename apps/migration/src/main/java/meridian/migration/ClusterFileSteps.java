@@ -3,6 +3,7 @@ package meridian.migration;
 import java.util.regex.Pattern;
 import meridian.migration.format6.OldStamp;
 import meridian.platform.Setting;
+import meridian.platform.config.ClusterId;
 
 /** What has changed in the cluster file since format 6. It edits the text, so that the operator's comments and layout stay. */
 final class ClusterFileSteps {
@@ -12,8 +13,9 @@ final class ClusterFileSteps {
 
     private ClusterFileSteps() {}
 
+    /** Every machine has to come to the same ID, and the last digest is as good as random. */
     static String apply(String oldText, OldStamp end) {
-        return replaceReceiptSettings(oldText);
+        return ClusterId.putInto(replaceReceiptSettings(oldText), end.digest() >>> 1 | 1);
     }
 
     /** They have gone. An operator who kept undelivered output for longer than the usual period keeps all output for as long. */

@@ -9,9 +9,13 @@ import java.util.concurrent.TimeUnit;
 import meridian.operator.local.Launch;
 import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterFile;
+import meridian.platform.config.ClusterId;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.disk.DataFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +32,8 @@ class NodeCommandTest {
         Path file = Files.copy(Path.of("../../deploy/cluster.toml"), directory.resolve("cluster.toml"));
         String matching = ClusterFile.read(file).nodes(NodeRole.MATCHING).get(0).name();
         assertThat(refusal(file, matching)).contains("'operator_credential' is empty; 'meridian credential' makes one");
+        assertThat(refusal(file)).contains("'cluster_id' is missing", "'meridian found'", "'meridian migrate'");
+        Files.writeString(file, ClusterId.putInto(Files.readString(file), 7));
         assertThat(refusal(file)).as("a front end needs no credential").contains("make it with 'meridian keys'");
 
         String credential =
@@ -47,6 +53,33 @@ class NodeCommandTest {
 
         Files.writeString(file, Files.readString(file).replace("election_timeout_ms", "election_timeout"));
         assertThat(refusal(file)).contains("election_timeout");
+    }
+
+    @Test
+    void foundingAlwaysMakesANewIdAndNoNodeStartsOnAnotherClustersDirectory() throws IOException {
+        Path file = directory.resolve("cluster.toml");
+        ClusterFile.write(
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).build(), file);
+        Path founder = directory.resolve("sequencer-1");
+        found(file);
+        long first = ClusterFile.read(file).id();
+        found(file);
+        long second = ClusterFile.read(file).id();
+        assertThat(second).isNotIn(first, ClusterConfig.NOT_FOUNDED);
+        assertThat(ClusterId.isFounder(founder, first)).isFalse();
+        assertThat(ClusterId.isFounder(founder, second)).isTrue();
+
+        DataFormat.setAside(founder, 0);
+        ClusterId.claim(founder, first);
+
+        assertThat(refusal(file, "sequencer-1"))
+                .contains("is another cluster's", ClusterId.text(first), ClusterId.text(second));
+        assertThat(found(file)).contains("nothing was changed");
+        assertThat(ClusterFile.read(file).id()).isEqualTo(second);
+    }
+
+    private static String found(Path file) {
+        return Shell.run("found", "sequencer-1", "--cluster", file.toString()).output();
     }
 
     /** Each gets a name that release 0.1.0 left in such a node's directory. */

@@ -26,7 +26,7 @@ public final class Sequencer {
     /**
      * Returns at once; the node is ready when it follows or is a leader.
      *
-     * @param newCluster true only at a cluster's very first start, on every founding member. Without it, members whose
+     * @param newCluster whether the cluster has just been founded on this disk. Unless it has on one of theirs, members whose
      *     disks are all empty take their data to be lost, and wait.
      */
     public static void start(Node node, boolean newCluster) throws IOException {

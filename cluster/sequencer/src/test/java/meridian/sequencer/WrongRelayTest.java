@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class WrongRelayTest {
     private static final String SURVIVOR = "sequencer-1";
+    private static final long WRONG_TIMELINE = 66;
     private static final long WRONG_RECORDS = 100_000;
 
     @TempDir
@@ -192,7 +193,8 @@ class WrongRelayTest {
                 log.append(first);
             }
             while (log.lastSequence() < records) {
-                BlockBuilder block = new BlockBuilder().begin(log.lastSequence() + 1, log.lastDigest());
+                BlockBuilder block =
+                        new BlockBuilder().inTimeline(WRONG_TIMELINE).begin(log.lastSequence() + 1, log.lastDigest());
                 while (block.count() < 100) {
                     block.add(RecordKind.TICK, 0, new UnsafeBuffer(new byte[0]), 0, 0);
                 }

@@ -10,6 +10,7 @@ import meridian.operator.cli.history.ReplayCommand;
 import meridian.operator.cli.nodes.AcceptStateCommand;
 import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
+import meridian.operator.cli.nodes.FoundCommand;
 import meridian.operator.cli.nodes.KeysCommand;
 import meridian.operator.cli.nodes.MigrateCommand;
 import meridian.operator.cli.nodes.NodeCommand;
@@ -89,6 +90,7 @@ public final class Commands {
                     List.of(
                             NodeCommand.class,
                             CredentialCommand.class,
+                            FoundCommand.class,
                             KeysCommand.class,
                             ReaddressCommand.class,
                             UpgradeCommands.Snapshot.class,

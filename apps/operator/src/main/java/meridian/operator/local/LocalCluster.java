@@ -23,6 +23,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterFile;
+import meridian.platform.config.ClusterId;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.FreePorts;
 import meridian.platform.disk.DirectoryInUse;
@@ -53,7 +54,8 @@ public final class LocalCluster implements AutoCloseable {
         }
         String password = Credential.newPassword();
         ClusterConfig config = layout.operatorCredential(HexFormat.of().formatHex(Credential.slowOf(password)))
-                .build();
+                .build()
+                .withId(ClusterId.random());
         try {
             new ClusterFiles(layout.directory(), config).reserve();
             Passwords.beside(file).put(Passwords.FIRST_OPERATOR, password);
@@ -135,18 +137,29 @@ public final class LocalCluster implements AutoCloseable {
     public void form(Set<String> leftOff) {
         for (NodeConfig node : config().nodes()) {
             if (!leftOff.contains(node.name())) {
-                start(node, firstLaunch.apply(node), node.has(NodeRole.SEQUENCER));
+                markIfFounder(node);
+                start(node, firstLaunch.apply(node));
             }
+        }
+    }
+
+    private void markIfFounder(NodeConfig node) {
+        try {
+            if (node.has(NodeRole.SEQUENCER)) {
+                ClusterId.markFounder(node.directory(), config().id());
+            }
+        } catch (IOException e) {
+            throw new OperatorException("cannot write to " + node.directory() + ": " + e, e);
         }
     }
 
     /** Starts a node that is not running, and returns without waiting for it. */
     public void start(String name) {
-        start(cluster.node(name), launchOf(name), false);
+        start(cluster.node(name), launchOf(name));
     }
 
     public void start(String name, Distribution distribution) {
-        start(cluster.node(name), launchOf(name).with(distribution), false);
+        start(cluster.node(name), launchOf(name).with(distribution));
     }
 
     /** Kills a node and empties its disk. */
@@ -213,7 +226,7 @@ public final class LocalCluster implements AutoCloseable {
         return last.distribution().exists() ? last : last.with(first.distribution());
     }
 
-    private void start(NodeConfig node, Launch launch, boolean newCluster) {
+    private void start(NodeConfig node, Launch launch) {
         LocalProcess process = process(node.name());
         if (!process.isAlive()) {
             // The kernel may still be taking the last process apart.
@@ -225,9 +238,7 @@ public final class LocalCluster implements AutoCloseable {
                             "another process has one from " + node.port() + " on"));
         }
         List<String> arguments = new ArrayList<>();
-        if (newCluster) {
-            arguments.add("--new-cluster");
-        }
+
         if (launch.faultInjection()) {
             arguments.add("--fault-injection");
         }

@@ -35,7 +35,7 @@ public final class ClusterFile {
     /** @throws ConfigException if the file is missing or wrong */
     public static ClusterConfig read(Path file) {
         TomlTable top = new TomlTable(file.toString(), parse(file, content(file)));
-        top.allowOnly(List.of("name", "operator_credential", "keys", "settings", "node"));
+        top.allowOnly(List.of("name", ClusterId.KEY, "operator_credential", "keys", "settings", "node"));
         String credential = top.text("operator_credential", "<hex>");
         if (!credential.matches("(\\p{XDigit}{2})*")) {
             throw top.refusal("operator_credential", "is not hex; 'meridian credential' makes one");
@@ -49,7 +49,17 @@ public final class ClusterFile {
                 top.has("keys")
                         ? Optional.of(
                                 new Keys(base.resolve(top.path("keys", "keys")).normalize()))
-                        : Optional.empty());
+                        : Optional.empty(),
+                readId(top));
+    }
+
+    private static long readId(TomlTable top) {
+        return top.has(ClusterId.KEY)
+                ? ClusterId.parse(top.text(ClusterId.KEY, "0123456789abcdef"))
+                        .orElseThrow(() -> top.refusal(
+                                ClusterId.KEY,
+                                "is not 16 hex digits; the file 'cluster' in any node's directory has it"))
+                : ClusterConfig.NOT_FOUNDED;
     }
 
     /** Lets another thread pay for the parser's first use. */
@@ -197,6 +207,9 @@ public final class ClusterFile {
         Path base = file.toAbsolutePath().normalize().getParent();
         StringBuilder toml = new StringBuilder();
         toml.append("name = ").append(quote(cluster.name())).append('\n');
+        if (cluster.id() != ClusterConfig.NOT_FOUNDED) {
+            toml.append(ClusterId.line(cluster.id())).append('\n');
+        }
         toml.append("operator_credential = ")
                 .append(quote(cluster.operatorCredential()))
                 .append('\n');

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import meridian.platform.config.ClusterId;
 import meridian.platform.config.ConfigException;
 
 /**
@@ -24,8 +25,8 @@ public final class DataFormat {
 
     private static final String MARKER = "format";
     private static final String SET_ASIDE = "damaged-";
-    /** What a fresh file system holds, and what a crash while marking leaves. */
-    private static final Set<String> NOT_DATA = Set.of("lost+found", MARKER + ".new");
+    /** What founding leaves, what a fresh file system holds, and what a crash while marking leaves. */
+    private static final Set<String> NOT_DATA = Set.of(ClusterId.FOUNDER_FILE, "lost+found", MARKER + ".new");
 
     private DataFormat() {}
 

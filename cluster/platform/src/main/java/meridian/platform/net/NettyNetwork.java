@@ -20,6 +20,8 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
     private final Predicate<InetAddress> inCluster;
     private final Set<ServerChannel> listeners = new HashSet<>();
 
+    private SameCluster.Identity identity = SameCluster.Identity.OF_A_TOOL;
+
     /** For a tool. A node's networks come from {@link meridian.platform.Node#newNetwork}. */
     public NettyNetwork() {
         this(Tls.NONE);
@@ -50,6 +52,21 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
             Predicate<InetAddress> inCluster) {
         super(transport, tls, isolated, forwarding);
         this.inCluster = inCluster;
+    }
+
+    /** To be called before the first link is made. */
+    public NettyNetwork of(SameCluster.Identity cluster) {
+        identity = cluster;
+        return this;
+    }
+
+    @Override
+    public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return super.connect(address, wire, guarded(wire, handler));
+    }
+
+    private LinkHandler guarded(Wire wire, LinkHandler handler) {
+        return wire == Wire.PEER ? new SameCluster(identity, handler) : handler;
     }
 
     @Override
@@ -95,7 +112,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
             PortLimits limits,
             Wire wire,
             LinkHandler handler) {
-        FramedLink link = newLink(wire, handler, port, from, true);
+        FramedLink link = newLink(wire, guarded(wire, handler), port, from, true);
         if (wire == Wire.PEER || tls().isOn()) {
             link.arriveAs(new CountedArrival(limits, limits.arrive(from.getAddress(), link::close)));
         }

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
@@ -34,6 +35,7 @@ import meridian.platform.memory.SerialHeap;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.platform.net.NodeKeys;
+import meridian.platform.net.SameCluster;
 import meridian.platform.net.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final ExecutorService background;
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<String> haltReason = new CompletableFuture<>();
+    private final AtomicLong otherClusterDueNanos = new AtomicLong(Clock.SYSTEM.nanoTime());
     private volatile boolean isolated;
     private volatile boolean started;
     private volatile boolean stopping;
@@ -230,7 +233,18 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public Network newNetwork() {
-        return new NettyNetwork(tls, this::isolated, forwarding, forwarding::isInCluster);
+        return new NettyNetwork(tls, this::isolated, forwarding, forwarding::isInCluster)
+                .of(new SameCluster.Identity(cluster.id(), this::onOtherCluster));
+    }
+
+    /** Such a node is dialled again many times a second. */
+    private void onOtherCluster(String detail) {
+        long dueNanos = otherClusterDueNanos.get();
+        long nowNanos = clock().nanoTime();
+        if (nowNanos - dueNanos >= 0
+                && otherClusterDueNanos.compareAndSet(dueNanos, nowNanos + TimeUnit.MINUTES.toNanos(1))) {
+            admin.event("other_cluster", 0, detail);
+        }
     }
 
     @Override

@@ -92,7 +92,7 @@ public final class Applier implements Duty, Standing {
         this.exchange = exchange;
         this.fingerprints = fingerprints;
         timelines = new TimelinesFile(node.config().directory(), log);
-        if (timelines().isEmpty()) {
+        if (log.lastSequence() <= file.newest().state().sequence()) {
             timelines.save(file.newest().state().timelines());
         }
         exchange.historyIs(this::historyEnd);

@@ -212,6 +212,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.TRUSTED, guard.isTrusted());
         set(flags, Flag.LOST_DATA, guard.hasLostData());
         set(flags, Flag.IN_TIMELINE, continuity.isInTimeline());
+        set(flags, Flag.FOUNDER, guard.isFounder());
         set(flags, Flag.OVERRIDDEN, continuity.isOverridden());
         set(flags, Flag.LEADERLESS, watch.isLeaderless());
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());

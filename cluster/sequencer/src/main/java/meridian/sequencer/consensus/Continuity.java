@@ -1,6 +1,7 @@
 package meridian.sequencer.consensus;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import meridian.platform.config.ClusterId;
 import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.numbering.TimelineStart;
@@ -23,6 +25,7 @@ import meridian.sequencer.rejoin.Report.Flag;
  */
 final class Continuity {
     private final long clusterId;
+    private final Path founderMark;
     private final Path overriddenMark;
     private final Executor background;
     private final RandomGenerator random = new SecureRandom();
@@ -37,6 +40,7 @@ final class Continuity {
     Continuity(long clusterId, Path directory, Executor background) {
         this.clusterId = clusterId;
         this.background = background;
+        founderMark = directory.resolve(ClusterId.FOUNDER_FILE);
         overriddenMark = directory.resolve("overridden");
         overridden = Files.exists(overriddenMark);
     }
@@ -49,10 +53,21 @@ final class Continuity {
 
     /** @param followsLeader whether the newest input that this member has applied is of the present term */
     void observe(boolean trusted, boolean followsLeader) {
+        boolean enters = trusted && followsLeader && !inTimeline;
         inTimeline = trusted && (inTimeline || followsLeader);
-        if (inTimeline && overridden) {
+        if (enters) {
             overridden = false;
-            background.execute(() -> overriddenMark.toFile().delete());
+            background.execute(this::deleteMarks);
+        }
+    }
+
+    /** A timeline has begun, so they have done their work. */
+    private void deleteMarks() {
+        try {
+            Files.deleteIfExists(founderMark);
+            Files.deleteIfExists(overriddenMark);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

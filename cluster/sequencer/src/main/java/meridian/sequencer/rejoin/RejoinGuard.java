@@ -88,6 +88,7 @@ public final class RejoinGuard {
 
     /** @param peers the newest report of each peer that has answered since the last {@link #distrust} */
     public synchronized void consider(Report own, Collection<Report> peers) {
+        onLogSeen(own.last());
         if (trusted) {
             return;
         }
@@ -138,13 +139,16 @@ public final class RejoinGuard {
         }
         // Beside a log with entries, an empty disk that has not yet taken part is no founder, whatever it was told.
         boolean isNew = mostAdvanced(reports).last().equals(Position.NONE);
+        if (isNew && reports.stream().anyMatch(report -> report.is(Flag.FOUNDER))) {
+            return true;
+        }
         List<Integer> intact = ids(
                 reports,
                 report -> !report.is(Flag.LOST_DATA)
                         && (isNew || report.is(Flag.SURVEYED) || !report.last().equals(Position.NONE)));
         if (!membership.isMajority(intact)) {
             waitingFor = "an operator: only sequencers " + intact + " have their data, so acknowledged orders may be"
-                    + " missing. A new cluster has to be started as one";
+                    + " missing. A new cluster begins with `meridian found`";
             return false;
         }
         return true;
@@ -218,7 +222,6 @@ public final class RejoinGuard {
         trusted = true;
         overridden = false;
         lostData = false;
-        founding = false;
         floor = Position.NONE;
     }
 
@@ -228,6 +231,10 @@ public final class RejoinGuard {
 
     public synchronized boolean isTrusted() {
         return trusted;
+    }
+
+    public synchronized boolean isFounder() {
+        return founding;
     }
 
     public synchronized boolean hasLostData() {

@@ -61,6 +61,8 @@ public record Report(
         OUTAGE_ALLOWED_FOR,
         /** Its process has applied a live leader's input, and has forgotten nothing since. */
         IN_TIMELINE,
+        /** The cluster was founded on its disk, and it has yet to hear of any log with entries. */
+        FOUNDER,
         /** An operator has overridden its survey, and no leader has taken input since. */
         OVERRIDDEN
     }

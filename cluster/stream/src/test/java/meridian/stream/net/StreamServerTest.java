@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import meridian.stream.History;
 import meridian.stream.StreamCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +30,8 @@ class StreamServerTest {
             socket.getOutputStream().write(subscribe.array());
             cluster.await("a frame", () -> hasAFrame(socket));
 
+            assertThat(socket.getInputStream().readNBytes(Integer.BYTES + 1)).endsWith(Frames.TIMELINES);
+            socket.getInputStream().skipNBytes(History.TIMELINES.encodedBytes());
             assertThat(socket.getInputStream().readNBytes(Integer.BYTES + 1)).endsWith(Frames.STATUS);
         }
     }

@@ -18,6 +18,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterFile;
+import meridian.platform.config.ClusterId;
 import meridian.platform.config.ConfigException;
 import meridian.platform.disk.DataFormat;
 import meridian.platform.disk.DirectoryInUse;
@@ -41,12 +42,8 @@ public final class NodeCommand extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "Its name in the cluster file.")
     private String name;
 
-    // Lets a sequencer with an empty disk vote at once, without which no cluster could form; there is no gain to
-    // measure. It is off because a member that has lost its disk must not vote as if it had promised nothing. Give it
-    // only on a founder's very first start (journal/011, journal/bugs/D18).
-    @Option(
-            names = "--new-cluster",
-            description = "For each founding sequencer, on the cluster's very first start only.")
+    // Only so that whoever gives it is told what has replaced it.
+    @Option(names = "--new-cluster", hidden = true)
     private boolean newCluster;
 
     // Saves making keys, and the cost of TLS, which has not been measured apart. It is off because anybody who reaches
@@ -69,6 +66,8 @@ public final class NodeCommand extends ClusterCommand {
                 cluster.node(name).orElseThrow(() -> new ConfigException(Cluster.noSuchNode(cluster, name)));
         refuseUnsafeSetup(cluster, config);
         DataFormat.check(config.directory());
+        requireFounded(cluster);
+        ClusterId.check(config.directory(), cluster.id());
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
         node.admin().fact("build", () -> build);
@@ -82,6 +81,7 @@ public final class NodeCommand extends ClusterCommand {
         }
         if (Files.isWritable(config.directory())) {
             DataFormat.mark(config.directory(), node.diskRoom());
+            ClusterId.claim(config.directory(), cluster.id());
             LinkedBackup.separate(config.directory());
         } else {
             // Only a warning, since most replicas can serve without a disk.
@@ -93,7 +93,7 @@ public final class NodeCommand extends ClusterCommand {
         Console.serve(cluster, node);
         node.admin().action("readdress", parameters -> readdress(node, actions, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-        Roles.start(node, newCluster);
+        Roles.start(node, ClusterId.isFounder(config.directory(), cluster.id()));
         node.markStarted();
         node.haltReason().join(); // A halt or a signal ends the process first.
         return LiveNode.HALT_STATUS;
@@ -108,6 +108,17 @@ public final class NodeCommand extends ClusterCommand {
         actions.follow(newer);
         Console.serve(newer, node);
         return Map.of("nodes", newer.nodes().size());
+    }
+
+    private void requireFounded(ClusterConfig cluster) {
+        if (newCluster) {
+            throw new ConfigException(
+                    "'meridian found' has replaced --new-cluster. Run it once, and then start every node in the same way");
+        } else if (cluster.id() == ClusterConfig.NOT_FOUNDED) {
+            throw new ConfigException(target.file()
+                    + ": 'cluster_id' is missing. Copy it from another machine's file. For a new cluster 'meridian found' makes one,"
+                    + " and for that of an earlier release 'meridian migrate' does");
+        }
     }
 
     private void refuseUnsafeSetup(ClusterConfig cluster, NodeConfig config) {

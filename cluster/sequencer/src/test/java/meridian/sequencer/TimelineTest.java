@@ -1,0 +1,224 @@
+package meridian.sequencer;
+
+import static meridian.protocol.sbe.TimelineCause.ColdStart;
+import static meridian.protocol.sbe.TimelineCause.Founded;
+import static meridian.protocol.sbe.TimelineCause.RecordsGivenUp;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import meridian.platform.node.LiveNode;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.TimelineCause;
+import meridian.protocol.sbe.TimelineStartedDecoder;
+import meridian.stream.log.SegmentReader;
+import meridian.stream.log.StreamLog;
+import meridian.stream.relay.Relay;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When timelines begin, and what becomes of the disks of a branch that was given up. */
+@Timeout(180)
+class TimelineTest {
+    private static final List<String> MEMBERS = List.of("sequencer-1", "sequencer-2", "sequencer-3");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void neitherAFailoverNorARollingRestartBeginsOne() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            for (int round = 0; round < 4; round++) {
+                cluster.trade(100);
+                cluster.awaitAllApplied();
+                String leader = cluster.leader();
+                if (round % 2 == 0) {
+                    cluster.crash(leader);
+                } else {
+                    cluster.stop(leader);
+                }
+                cluster.trade(100);
+                cluster.start(leader);
+                cluster.awaitAllReady();
+            }
+            assertThat(stopAndListCauses(cluster)).containsExactly(Founded);
+        }
+    }
+
+    @Test
+    void aStartOfMostMembersDoesAlthoughOneRanOn() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            List<String> most = List.of(cluster.leader(), cluster.followers().get(0));
+            most.forEach(cluster::crash);
+            start(cluster, most);
+            cluster.trade(100);
+            assertThat(stopAndListCauses(cluster)).containsExactly(Founded, ColdStart);
+        }
+    }
+
+    @Test
+    void anOverrideIsNamedAsTheCauseEvenIfAnotherMemberLeads() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            List<String> lost = cluster.followers();
+            String survivor = cluster.leader();
+            lost.forEach(cluster::crash);
+            cluster.await("it to step down", () -> cluster.gauge(survivor, "leader") == 0);
+            for (String member : lost) {
+                cluster.wipe(member);
+            }
+            start(cluster, lost);
+            cluster.await("it to ask", () -> cluster.whyNotReady(lost.get(0)).contains("have their data"));
+            cluster.post(lost.get(0), "/admin/override", Map.of("reason", "two disks lost"));
+            cluster.trade(100);
+            assertThat(stopAndListCauses(cluster)).containsExactly(Founded, RecordsGivenUp);
+        }
+    }
+
+    @Test
+    void oneFounderIsEnough() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            MEMBERS.forEach(cluster::crash);
+            for (String member : MEMBERS) {
+                cluster.wipe(member);
+                cluster.start(member, member.equals("sequencer-2"));
+            }
+            cluster.awaitAllReady();
+            assertThat(cluster.leaders()).hasSize(1);
+        }
+    }
+
+    /** Its log is the longest, and of the highest term. */
+    @Test
+    void aSequencersDiskFromBeforeARestoreIsShutOut() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            Map<String, Path> backup = backUp(cluster);
+            for (int election = 0; election < 4; election++) {
+                cluster.awaitAllReady();
+                String leader = cluster.leader();
+                cluster.crash(leader);
+                cluster.leader();
+                cluster.start(leader);
+            }
+            cluster.awaitAllReady();
+            MEMBERS.forEach(cluster::crash);
+            Path abandoned = Files.move(cluster.directory("sequencer-3"), directory.resolve("abandoned"));
+            restore(cluster, backup);
+            long term = cluster.gauge(cluster.leader(), "term");
+
+            cluster.crash("sequencer-3");
+            cluster.restoreDisk("sequencer-3", abandoned);
+            cluster.start("sequencer-3");
+
+            cluster.await(
+                    "it to say why", () -> cluster.whyNotReady("sequencer-3").contains("[1, 2] have another history"));
+            cluster.trade(100);
+            assertThat(cluster.gauge(cluster.leader(), "term")).isLessThanOrEqualTo(term + 1);
+            cluster.crash("sequencer-3");
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void aRelaysDiskFromBeforeARestoreHoldsNobodyUpAndIsCutBack() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            Map<String, Path> backup = backUp(cluster);
+            try (LiveNode relay = startRelay(cluster, "relay-1")) {
+                cluster.trade(2_000);
+                cluster.await("the relay", () -> relay.admin().sequence() > 4_000);
+            }
+            MEMBERS.forEach(cluster::crash);
+            restore(cluster, backup);
+            MEMBERS.forEach(cluster::crash);
+
+            try (LiveNode relay = startRelay(cluster, "relay-1")) {
+                start(cluster, MEMBERS);
+                cluster.awaitAllReady();
+                cluster.await("the relay", () -> relay.admin().reasonsNotReady().isEmpty());
+                assertThat(relay.admin().sequence()).isLessThan(4_000);
+                assertThat(relay.admin().status()).containsEntry("stream_abandoned", 1L);
+            }
+        }
+    }
+
+    @Test
+    void putBackGoesWithoutOnlyThoseRelaysThatAreNamedAsLost() throws Exception {
+        try (Cluster cluster = Cluster.withTwoRelays(directory);
+                LiveNode relay = startRelay(cluster, "relay-1")) {
+            cluster.trade(100);
+            cluster.await("the relay", () -> relay.admin().sequence() > 200);
+            MEMBERS.forEach(cluster::crash);
+            for (String member : MEMBERS) {
+                cluster.wipe(member);
+            }
+            start(cluster, MEMBERS);
+            cluster.await("it to ask", () -> cluster.whyNotReady("sequencer-1").contains("put-back"));
+
+            assertThatThrownBy(() -> putBack(cluster, "")).hasMessageContaining("relay-2 does not answer");
+            assertThatThrownBy(() -> putBack(cluster, "relay-1,relay-2")).hasMessageContaining("relay-1 answers");
+            assertThat(putBack(cluster, "relay-2"))
+                    .isEqualTo(Map.of("sequence", relay.admin().sequence()));
+        }
+    }
+
+    private static Object putBack(Cluster cluster, String lost) throws Exception {
+        return cluster.post("sequencer-1", "/admin/put-back", Map.of("reason", "disks lost", "lost", lost));
+    }
+
+    private static LiveNode startRelay(Cluster cluster, String name) {
+        LiveNode relay = LiveNode.embedded(cluster.file(), name);
+        Relay.start(relay);
+        return relay;
+    }
+
+    private static Map<String, Path> backUp(Cluster cluster) throws IOException {
+        cluster.trade(100);
+        Map<String, Path> copies = new TreeMap<>();
+        for (String member : MEMBERS) {
+            copies.put(member, cluster.copyDisk(member));
+        }
+        return copies;
+    }
+
+    private static void restore(Cluster cluster, Map<String, Path> backup) throws IOException {
+        for (String member : MEMBERS) {
+            cluster.restoreDisk(member, backup.get(member));
+        }
+        start(cluster, MEMBERS);
+        cluster.awaitAllReady();
+        cluster.trade(1);
+        cluster.awaitAllApplied();
+    }
+
+    private static void start(Cluster cluster, List<String> members) throws IOException {
+        for (String member : members) {
+            cluster.start(member);
+        }
+    }
+
+    private static List<TimelineCause> stopAndListCauses(Cluster cluster) {
+        cluster.stopAndCheckStreams();
+        List<TimelineCause> causes = new ArrayList<>();
+        SegmentReader.replay(
+                StreamLog.directoryIn(cluster.directory("sequencer-1")),
+                1,
+                Long.MAX_VALUE,
+                (sequence, time, kind, writerId, payload, offset, length) -> {
+                    if (kind == RecordKind.SERVICE && writerId == 0) {
+                        causes.add(new TimelineStartedDecoder()
+                                .wrapAndApplyHeader(payload, offset, new MessageHeaderDecoder())
+                                .cause());
+                    }
+                });
+        return causes;
+    }
+}
