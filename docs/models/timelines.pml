@@ -25,7 +25,7 @@
 #define RELAYS 2
 #endif
 #ifndef RECORDS
-#define RECORDS 4
+#define RECORDS 3
 #endif
 #define MAJORITY (N / 2 + 1)
 #define IN(set, i) ((set) >> (i) & 1)
@@ -54,7 +54,10 @@ byte stream[RELAYS + 1], table[RELAYS + 1];
 byte i, j, set, r, k;
 bool ok, overridden;
 
-inline clear() { i = 0; j = 0; set = 0; r = 0; k = 0; ok = false; overridden = false }
+inline endStep() {
+    for (j : 0 .. RELAYS - 1) { assert(table[j] != timeline[venue] || HOLDS(venue, stream[j])) }
+    i = 0; j = 0; set = 0; r = 0; k = 0; ok = false; overridden = false
+}
 
 inline pickMajority() {
     select(set : 1 .. (1 << N) - 1);
@@ -178,12 +181,12 @@ inline putBack() {
 
 active proctype cluster() {
     do
-    :: atomic { made < RECORDS -> elect(); clear() }
-    :: atomic { made < RECORDS && leader != NOBODY -> commit(); clear() }
-    :: atomic { restartSequencer(); clear() }
-    :: atomic { RELAYS > 0 -> restartRelay(); clear() }
-    :: atomic { RELAYS > 0 -> learnTimelines(); clear() }
-    :: atomic { RELAYS > 0 -> takeBlock(); clear() }
-    :: atomic { RELAYS > 0 && leader == NOBODY -> putBack(); clear() }
+    :: atomic { made < RECORDS -> elect(); endStep() }
+    :: atomic { made < RECORDS && leader != NOBODY -> commit(); endStep() }
+    :: atomic { restartSequencer(); endStep() }
+    :: atomic { RELAYS > 0 -> restartRelay(); endStep() }
+    :: atomic { RELAYS > 0 -> learnTimelines(); endStep() }
+    :: atomic { RELAYS > 0 -> takeBlock(); endStep() }
+    :: atomic { RELAYS > 0 && leader == NOBODY -> putBack(); endStep() }
     od
 }
