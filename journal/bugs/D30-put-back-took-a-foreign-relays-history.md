@@ -1,6 +1,6 @@
 # D30: `put-back` took another history from a relay, over a sound log
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the fix for R29, on real processes.
 
@@ -17,24 +17,12 @@ A young venue has no checkpoint, and every first block follows that. The origin 
 
 ## Fix
 
-The relay's first block must have the sequencer's origin, if that is known. And the relay must have the newest block of the sequencer's own stream that it reaches, since only committed entries get there.
-That also refuses a history which began as the venue's. An origin is taken only if there was none, and only once the records have been accepted.
+A first fix held the relay against the sequencer's origin, its stream and the last block of each relay that answered within 3 s. A relay that nothing contradicted was still believed, as when the sound one was down.
 
-A power cut takes what the stream has not forced, which in a quiet venue could be all since the histories parted. They part at a new term, so a sequencer now forces its stream within a tenth of a second of each term's first block.
-
-The sequencer's stream may be lost, or end before the histories part. So the relay must also have the last block of every other relay that answers (`Landmark`), and otherwise the operator has to say which is wrong, by stopping it.
+Now every relay has to answer unless the operator names it as lost, and each says in which timeline its stream ends ([210](../210-timelines.md)). The command refuses if any relay or sequencer has forked from the relay that it would take.
+Another cluster's relay does not start. A relay whose last records the sequencer knows to have been given up no longer holds up a start at all.
 
 ## Test
 
-`WrongRelayTest.anotherClustersRecordsAreNotPutBack`, `norAreThoseOfAHistoryThatBeganAsOurs`, `norThoseThatAnotherRelayContradicts` and `theFirstBlockOfANewTermIsForcedToDisk`, which failed before. The tester's three reproductions now keep the deposit.
-
-## Cost
-
-Beside such a relay the sequencers still wait and ask for `put-back`. After the refusal the operator has to stop that relay and restart them. A wrong relay that is behind also gets the command refused, and a silent one delays it by 3 s.
-A sequencer that was stopped in the middle of a fetch from a wrong relay ([D31](D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md)) refuses the sound one until its `stream/` has been moved aside, as the runbook says.
-Each election costs each sequencer one more fsync, in the background.
-
-## Still open
-
-`put-back` can still take another history from a relay, and so lose confirmed records, if nothing contradicts that relay. That needs the sequencer's own stream to be lost or to end before the histories part, and each other relay to be silent for 3 s or to have nothing later.
-So start every relay first, as the runbook says: `WrongRelayTest.evenIfThatRelayIsDown`.
+`WrongRelayTest.evenIfThatRelayIsDown`, which was expected to fail, and the three cases before it. `TimelineTest.putBackGoesWithoutOnlyThoseRelaysThatAreNamedAsLost` and `aRelaysDiskFromBeforeARestoreHoldsNobodyUpAndIsCutBack`.
+On real processes, with all three sequencers emptied and one relay on a longer, abandoned branch, the command refused twice and then put the sound relay's records back.

@@ -1,6 +1,6 @@
 # D34: Sequencers that fetch their stream vouch for it before it is proved
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the fixes for D31 and R32, on real processes.
 
@@ -15,16 +15,10 @@ It halted 0.2 s later, when one of the two started again from a sound keeper. No
 
 ## Fix
 
-A sequencer reports no voters, and so has no vote at relays, while it fetches its stream or another's checkpoint, and while its files end before its own checkpoint.
-When that begins it closes its readers' links, since a new link starts with a status and an old one could bring blocks first. It still serves its blocks to other sequencers, which prove what they fetch.
+A first fix took the vote away during a fetch. Nothing on disk marked the fetched blocks, so after a restart the member vouched for them.
 
-The cost: such a sequencer no longer vouches for the sound history that it has. While most sequencers are fetching, no relay becomes vouched for or gets a block from them.
+Now they wait in `incoming/`, which nobody reads and a start empties ([210](../210-timelines.md)). And a sequencer has no vote at relays until its stream has been matched with its checkpoint and has reached the input of a live leader.
 
 ## Test
 
-`ReadinessTest.itHasNoVoteAtRelaysWhileItFetchesItsStream`, the two cases after it, and `LostVoteTest`.
-
-## Still open
-
-Nothing on disk marks fetched blocks, so a sequencer that restarts in the middle of a fetch from a relay with another cluster's disk takes them for its own: it could archive them, and if they reach its own checkpoint's number it vouches for them until it hears of a commit.
-A relay is misled only if most sequencers do that at once, so stop a relay that the sequencers do not vouch for before starting sequencers that must fetch: `ReadinessTest.norAfterARestartWithFetchedBlocksBeyondItsCheckpoint`.
+`ReadinessTest.norAfterARestartWithFetchedBlocksBeyondItsCheckpoint`, which was expected to fail, the three cases before it, and `LostVoteTest`.

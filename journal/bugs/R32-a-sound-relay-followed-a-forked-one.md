@@ -1,6 +1,6 @@
 # R32: A sound relay followed one whose history had parted from the venue's
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the fix for R29, on real processes.
 
@@ -15,19 +15,15 @@ The fix for [R29](R29-a-witness-replayed-another-clusters-relay.md) let a relay 
 
 ## Fix
 
-A relay listens only to relays that are vouched for, as replicas and tools already did. That replaces R29's separate rules for the head, for skipping and for the first block after a skip.
+A first fix had relays follow only those that the sequencers had vouched for since their start. One that ran on while its records were given up was still followed.
 
-The runbook for records that are lost for good has every relay stopped first. It now says so also of one that cannot be reached.
+Now each relay judges every block by its own table of timelines, which comes from a majority of sequencers ([210](../210-timelines.md)). One that ran on moves the abandoned blocks aside when it hears them. Replicas judge blocks by the same table.
 
 ## Test
 
-`ForeignRelayTest.aSoundRelayDoesNotFollowOneWhoseHistoryPartsWhereItsOwnEnds` and `anEmptyRelayDoesNotFillItselfFromAForeignOne`, which failed before.
-`RelayFaultTest.twoRelaysWithAnotherClustersDisksDoNotVouchForEachOther` used to wait until one had filled the other up, and now requires that it does not.
+`ForeignRelayTest.nobodyFollowsARelayThatRanOnWhileItsRecordsWereGivenUp`, which was expected to fail, `AbandonedBranchTest` and `ForkedHistoryTest`.
+On real processes, a relay that was paused through a restore of the sequencers moved 150,000 records aside, and `replay` printed none of them.
 
-## Cost
+## Limit
 
-Relays that have all restarted in an outage do not copy from each other until there is a quorum. One that is behind the sequencers' retention may then skip history which a neighbour still has.
-
-## Still open
-
-A relay that runs on while records are given up for good stays vouched for, so other relays and replicas can take the abandoned history from it. Stop every relay first, as the runbook says, and one that cannot be reached before it is connected again: `ForeignRelayTest.nobodyFollowsARelayThatRanOnWhileItsRecordsWereGivenUp`.
+Nodes that are all cut off from the sequencers cannot know that their records were given up, and may still pass them to each other.
