@@ -17,6 +17,7 @@
     <type name="CredentialBytes" primitiveType="uint8" length="48" description="A 16-byte salt, then SHA-256 of salt and password"/>
     <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
     <type name="NodeIds" primitiveType="int16" length="5" description="0 marks an unused place"/>
+    <type name="FeedIds" primitiveType="int32" length="7" description="Sessions of price feeds; 0 marks an unused place"/>
     <type name="AccountIds" primitiveType="int32" length="32" description="0 marks an unused place"/>
     <type name="BestLevels" primitiveType="int64" length="20" description="Best first; 0 marks an unused place"/>
     <enum name="Flag" encodingType="uint8">
@@ -128,6 +129,11 @@
       <validValue name="DisksLow">45</validValue>
       <validValue name="DisksFull">46</validValue>
       <validValue name="TooManySessions">48</validValue>
+      <validValue name="NoPriceQuorum">51</validValue>
+      <validValue name="NoRiskReplica">52</validValue>
+      <validValue name="TooFewFeeds">53</validValue>
+      <validValue name="UndeclaredFeed">54</validValue>
+      <validValue name="QuorumAlive">55</validValue>
       <validValue name="ReferenceConflict">56</validValue>
       <validValue name="ReferenceContentsUnknown">57</validValue>
       <validValue name="SimilarReference">58</validValue>
@@ -247,6 +253,9 @@
     <field name="maxOpenInterest" id="26" type="int64"/>
     <field name="impactNotional" id="27" type="int64"/>
     <field name="observedAt" id="28" type="int64" sinceVersion="2"/>
+    <field name="feeds" id="29" type="FeedIds" sinceVersion="3"/>
+    <field name="quorum" id="30" type="uint8" sinceVersion="3"/>
+    <field name="allowFewerFeeds" id="31" type="Flag" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="OpenAccount" id="22">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -346,6 +355,20 @@
     <field name="price" id="3" type="int64"/>
     <field name="observedAt" id="4" type="int64" sinceVersion="2"/>
   </sbe:message>
+  <sbe:message name="SetFeeds" id="41" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int16"/>
+    <field name="feeds" id="3" type="FeedIds"/>
+    <field name="quorum" id="4" type="uint8"/>
+    <field name="allowFewerFeeds" id="5" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="SetLimits" id="42" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int16"/>
+    <field name="maxPrice" id="3" type="int64"/>
+    <field name="maxQuantity" id="4" type="int64"/>
+    <field name="maxOpenInterest" id="5" type="int64"/>
+  </sbe:message>
   <sbe:message name="FreezeWithdrawals" id="45" sinceVersion="3">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>
@@ -382,6 +405,9 @@
     <field name="instrumentId" id="2" type="int16"/>
     <field name="liquidationCount" id="3" type="int64"/>
     <field name="counterparties" id="4" type="AccountIds"/>
+  </sbe:message>
+  <sbe:message name="RiskAlive" id="79" sinceVersion="3">
+    <field name="seenTime" id="1" type="int64" description="The venue time of the state that the risk replica has just looked at"/>
   </sbe:message>
   <sbe:message name="ReserveClearingNumber" id="66">
     <field name="sessionId" id="1" type="int32"/>
@@ -823,6 +849,9 @@
     <field name="maxOpenInterest" id="31" type="int64"/>
     <field name="impactNotional" id="32" type="int64"/>
     <field name="openInterest" id="33" type="int64"/>
+    <field name="feeds" id="34" type="FeedIds" sinceVersion="3"/>
+    <field name="quorum" id="35" type="uint8" sinceVersion="3"/>
+    <field name="freshFeeds" id="36" type="uint8" sinceVersion="3" description="Bit n is set if the feed in place n has a fresh price"/>
   </sbe:message>
   <sbe:message name="VenueReport" id="247">
     <field name="rules" id="1" type="uint8"/>
