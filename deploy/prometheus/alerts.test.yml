@@ -163,6 +163,49 @@ tests:
       - {eval_time: 51m, expr: *firing, exp_samples: [{labels: '{alertname="SuspectIndexPrice"}', value: 1}]}
       - {eval_time: 67m, expr: *firing, exp_samples: []}
 
+  - name: one price feed stops, and later a second
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_books_with_silent_feed{node="a"}', values: 0x1 2x9 0x3}
+      - {series: 'meridian_books_without_quorum{node="a"}', values: 0x7 2x3 0x3}
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - {eval_time: 5m, expr: *firing, exp_samples: [{labels: '{alertname="PriceFeedSilent"}', value: 1}]}
+      - eval_time: 9m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="PriceFeedSilent"}', value: 1}
+          - {labels: '{alertname="NoPriceQuorum"}', value: 1}
+      - {eval_time: 13m, expr: *firing, exp_samples: []}
+
+  - name: a replica replays old records, and later no risk replica is current
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_risk_current{node="a"}', values: 1x4 0x4}
+      - {series: 'meridian_risk_current{node="b"}', values: 0x1 1x2 0x4}
+      - {series: 'meridian_up_and_ready{node="a"}', values: 1x9}
+      - {series: 'meridian_up_and_ready{node="b"}', values: 0x1 1x7}
+    promql_expr_test:
+      - {eval_time: 1m, expr: *firing, exp_samples: []}
+      - {eval_time: 6m, expr: *firing, exp_samples: [{labels: '{alertname="NoCurrentRiskReplica"}', value: 1}]}
+
+  - name: a price rises towards its ceiling, which is then raised
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_price_ceiling_percent{node="a"}', values: 10+10x8 5x3}
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - {eval_time: 5m, expr: *firing, exp_samples: [{labels: '{alertname="PriceNearCeiling"}', value: 1}]}
+      - eval_time: 8m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="PriceNearCeiling"}', value: 1}
+          - {labels: '{alertname="PriceAtCeiling"}', value: 1}
+      - {eval_time: 10m, expr: *firing, exp_samples: []}
+
   - name: the fund is spent, and is made good
     interval: 1m
     input_series:

@@ -68,6 +68,40 @@ groups:
         annotations:
           summary: An index price was far from the last, so either the feed is wrong or the market has jumped
           runbook: runbooks/suspect-index-price.md
+      - alert: NoPriceQuorum
+        expr: max(meridian_books_without_quorum) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} perpetuals have no quorum of price feeds, so their marks stand still and they take only closing orders"
+          runbook: runbooks/no-price-quorum.md
+      - alert: PriceFeedSilent
+        expr: max(meridian_books_with_silent_feed) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} perpetuals have a price feed that has stopped"
+          runbook: runbooks/no-price-quorum.md
+      - alert: NoCurrentRiskReplica
+        # Every replica reports it, since the risk replicas may be gone. One that is not ready may have an old state.
+        expr: min(meridian_risk_current and on (node) meridian_up_and_ready == 1) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No risk replica is current, so perpetuals take only closing orders and liquidation is late
+          runbook: monitoring.md
+      - alert: PriceNearCeiling
+        expr: max(meridian_price_ceiling_percent) >= 50
+        labels: {severity: ticket}
+        annotations:
+          summary: A book's price has reached {{ $value }}% of its ceiling
+          runbook: runbooks/price-near-ceiling.md
+      - alert: PriceAtCeiling
+        expr: max(meridian_price_ceiling_percent) >= 80
+        labels: {severity: page}
+        annotations:
+          summary: A book's price has reached {{ $value }}% of its ceiling, beyond which it cannot trade or liquidate
+          runbook: runbooks/price-near-ceiling.md
       - alert: InsuranceFundNegative
         expr: min(meridian_insurance_fund) < 0
         labels: {severity: page}

@@ -68,7 +68,8 @@ class Trial:
         for instrument in INSTRUMENTS:
             kind, base = (PERPETUAL, 0) if instrument == INSTRUMENTS[-1] else (SPOT, COIN)
             submit(wire.ListInstrument, instrument, kind, b"BOOK-%d" % instrument, base, USD, 2, 4, 1, 1, 10**7, 10**7,
-                   0, 10**14, REFERENCE_PRICE, 5000, 1, 2, 1000, 500, 50, 3600, 3_600_000, 250, 10**6, 10**9, 10**6)
+                   0, 10**14, REFERENCE_PRICE, 5000, 1, 2, 1000, 500, 50, 3600, 3_600_000, 250, 10**6, 10**9, 10**6,
+                   0, b"", 0, 1)
         submit(wire.OpenSession, CLEARING, CLEARING_KIND, 0, 0, 0, 1, wire.credential(CLEARING), 0)
         for session in self.session_ids:
             submit(wire.OpenAccount, session, CLEARING, 10_000, 10_000)

@@ -21,6 +21,7 @@ REJECT = enumeration("""UnknownRequest Malformed NotPermitted FeatureNotActive I
     WouldTake WouldNotFill UnknownOrder InvalidDisplayQuantity TooManyIcebergs UnknownAsset UnknownAccount
     UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules OpenInterestLimit SuspectIndex DuplicateReference
     DuplicateSymbol SessionDisabled LoginEnded VenueFull VenueShortfall CancelUnfinished Overloaded""")
+REJECT |= enumeration("NoPriceQuorum NoRiskReplica TooFewFeeds UndeclaredFeed QuorumAlive", 51)
 CANCEL = enumeration("""Requested MassCancel Disconnected Unfilled SelfTrade MatchLimit ReduceOnly AccountBlocked
     Liquidation Deleveraging Delisted RulesChanged MarkMoved SessionDisabled""")
 ENUMERATIONS = {
@@ -55,7 +56,8 @@ ListAsset = message(20, "ListAsset", "clientOrderId assetId:h decimals:B symbol:
 ListInstrument = message(21, "ListInstrument", """clientOrderId instrumentId:h kind:B symbol:16s baseAssetId:h
     quoteAssetId:h priceDecimals:B quantityDecimals:B tickSize lotSize maxPrice maxQuantity minNotional maxNotional
     referencePrice bandBps:h makerFeeBps:h takerFeeBps:h initialMarginBps:h maintenanceMarginBps:h liquidationFeeBps:h
-    fundingIntervalSeconds:i indexTimeoutMillis:i indexStepBps:h tierQuantity maxOpenInterest impactNotional""")
+    fundingIntervalSeconds:i indexTimeoutMillis:i indexStepBps:h tierQuantity maxOpenInterest impactNotional
+    observedAt feeds:28s quorum:B allowFewerFeeds:B""")
 OpenAccount = message(22, "OpenAccount", "clientOrderId accountId:i clearingSessionId:i maxOpenOrders:i maxIcebergs:i")
 OpenSession = message(23, "OpenSession", """clientOrderId sessionId:i kind:B accountId:i cancelOnDisconnect:B
     ordersPerSecond:i burst:i credential:48s firmBps:h""")

@@ -1,6 +1,8 @@
 package meridian.migration;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import meridian.protocol.sbe.SessionKind;
 
 /**
  * What has changed in the core's tables since format 6: one method for each change. A table or column that no step names is
@@ -15,6 +17,8 @@ final class StateSteps {
         addClearingSessions(state);
         addTransferContents(state);
         addFreezesAndOrdersOnly(state);
+        declareFeeds(state);
+        state.add("riskWatch", "seenNanos", "calledAccounts");
     }
 
     /** Format 6 kept only the reference. A kind of 0 says so, and such a reference stays used. */
@@ -29,6 +33,27 @@ final class StateSteps {
         state.get("venue").addColumn("withdrawalsFrozen");
         state.get("account").addColumn("withdrawalsFrozen");
         state.get("session").addColumn("ordersOnly");
+    }
+
+    /** Each book gets the enabled feeds, as many as there are places for, and a majority of them for a quorum. None has spoken yet. */
+    private static void declareFeeds(Tables state) {
+        int places = 7;
+        long[] feeds = state.get("session").rows().stream()
+                .filter(session -> session.get("kind") == SessionKind.PriceFeed.value() && session.get("disabled") == 0)
+                .mapToLong(Table.Row::key)
+                .limit(places)
+                .toArray();
+        state.drop("feedPrices");
+        state.add("declaredFeeds", "quorum");
+        Table declared = state.get("declaredFeeds");
+        for (String column : List.of("price", "sessionId", "observedNanos", "arrivedNanos")) {
+            IntStream.range(0, places).forEach(place -> declared.addColumn(column + place));
+        }
+        for (Table.Row book : state.get("instrument").rows()) {
+            for (int place = 0; place < feeds.length; place++) {
+                declared.row(book.key()).set("sessionId" + place, feeds[place]).set("quorum", feeds.length / 2 + 1);
+            }
+        }
     }
 
     /** Without a row a Clearing session is a firm of its own, has no SenderCompID yet, and numbers its next report 1. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.InputStream;
 import meridian.core.Core;
+import meridian.core.view.FeedView;
+import meridian.core.view.InstrumentView;
 import meridian.migration.format6.SnapshotContents;
 import meridian.protocol.OutputHandler;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +34,14 @@ class StateStepsTest {
                 .isEqualTo(state.get("order").rows().size())
                 .isGreaterThan(80);
         assertThat(core.accounts()).isEqualTo(5);
+    }
+
+    @Test
+    void everyBookKeepsTheFeedThatTheVenueHad() {
+        InstrumentView perpetual = Core.of(state, 0, OutputHandler.NOBODY).instrument(3);
+
+        assertThat(perpetual.feeds()).containsExactly(new FeedView(2, false));
+        assertThat(perpetual.quorum()).isEqualTo(1);
     }
 
     @Test

@@ -18,6 +18,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.history.Past;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -191,11 +192,50 @@ class VenueCommandsTest {
         assertThat(refusal("order buy 0.0001 BTC-USD")).contains("NotionalTooSmall");
     }
 
+    @Test
+    void aPerpetualOpensOnlyOnceAQuorumOfItsDeclaredFeedsHasSpoken() {
+        String listing = "list-instrument DOT-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 600000 --feeds ";
+        assertThat(refusal(listing + "2,4")).contains("three price feeds", "--allow-fewer-feeds");
+        assertThat(refusal(listing + "2,4,11")).contains("--kind pricefeed");
+        assertThat(refusal(listing + "2,4,4")).contains("different session IDs");
+        assertThat(refusal(listing + "2,4,5 --quorum 1")).contains("more than half");
+        succeed(listing + "2,4,5");
+        assertThat(refusal("order buy 1 DOT-PERP 99")).contains("NoPriceQuorum");
+        assertThat(succeed("book DOT-PERP")).contains("2 (silent), 4 (silent), 5 (silent); quorum 2", "only closing");
+        assertThat(succeed("set-index DOT-PERP 100.5")).contains("is now 100.50", "only closing orders");
+
+        int id = Catalogue.of(cluster.venue()).instrument("DOT-PERP").id();
+        List.of(2, 4).forEach(feed -> cluster.venue().as(feed).request(client -> client.indexPrice(id, 10_000)));
+
+        succeed("order buy 1 DOT-PERP 99 --tif ioc");
+        assertThat(refusal("set-index DOT-PERP 101")).contains("QuorumAlive", "set-feeds");
+    }
+
+    @Test
+    void aPriceCeilingIsNamedWhenItIsNearAndCanBeRaisedWhileTrading() {
+        succeed("list-instrument MOON-PERP --price 100 --max-price 100 --tick 0.01 --lot 1");
+        succeed("set-feeds MOON-PERP --none --allow-fewer-feeds");
+        await(
+                "the event",
+                () -> risk().json().toString().contains("price_near_ceiling")
+                        && risk().number("price_ceiling_percent") == 100);
+        assertThat(refusal("set-index MOON-PERP 101")).contains("InvalidPrice");
+        assertThat(refusal("set-limits MOON-PERP --max-price 99")).contains("must be from 100.00");
+
+        succeed("set-limits MOON-PERP --max-price 2000");
+
+        assertThat(succeed("set-index MOON-PERP 101")).contains("is now 101.00");
+        await("the alert to end", () -> risk().number("price_ceiling_percent") < 50);
+        // A spot book's largest order is already worth as much as one may be.
+        assertThat(succeed("set-limits ETH-USD --max-price 1000000")).contains("--max-quantity 100000.000");
+    }
+
     /** Last, since another test counts the suspect prices. */
     @Test
     @Order(Integer.MAX_VALUE)
     void aPriceThatConfirmsOnlyPartOfAJumpIsNotCalledTheIndex() {
         succeed("list-instrument ADA-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 600000");
+        succeed("set-feeds ADA-PERP --none --allow-fewer-feeds");
         refusal("set-index ADA-PERP 110");
 
         assertThat(refusal("set-index ADA-PERP 130")).contains("is now 110.00", "not trusted", "send it again");
@@ -208,6 +248,7 @@ class VenueCommandsTest {
         succeed("deposit 22 2100000 USD --reference margin");
         succeed(
                 "list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1 --tier-quantity 1000000 --max-quantity 200000 --index-timeout-ms 600000");
+        succeed("set-feeds SOL-PERP --none --allow-fewer-feeds");
         succeed("order sell 200000 SOL-PERP 100 --session 10");
         succeed("order buy 200000 SOL-PERP 100 --session 22");
 

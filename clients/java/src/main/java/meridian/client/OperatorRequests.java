@@ -7,6 +7,7 @@ import static meridian.client.FieldValues.uint8;
 import static meridian.client.FieldValues.within;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.protocol.Credential;
@@ -25,7 +26,9 @@ import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityEncoder;
+import meridian.protocol.sbe.SetFeedsEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
+import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetRetentionEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
@@ -227,6 +230,40 @@ public abstract class OperatorRequests {
                 .status(status));
     }
 
+    /**
+     * Replaces a book's price feeds. With none, its index is set by hand.
+     *
+     * @param quorum more than half of them, or 0 for the least such number
+     * @param allowFewerFeeds whether a perpetual may have fewer than three, which cannot outvote a wrong one
+     */
+    public CompletableFuture<Response.Done> setFeeds(
+            int instrumentId, List<Integer> sessionIds, int quorum, boolean allowFewerFeeds) {
+        if (sessionIds.size() > SetFeedsEncoder.feedsLength()) {
+            throw new IllegalArgumentException("a book has at most " + SetFeedsEncoder.feedsLength() + " feeds");
+        }
+        return call(buffer -> {
+            SetFeedsEncoder request = new SetFeedsEncoder()
+                    .wrapAndApplyHeader(buffer, 0, header())
+                    .instrumentId(int16(instrumentId))
+                    .quorum(uint8(quorum))
+                    .allowFewerFeeds(flag(allowFewerFeeds));
+            for (int place = 0; place < sessionIds.size(); place++) {
+                request.feeds(place, sessionIds.get(place));
+            }
+        });
+    }
+
+    /** Raises a book's price ceiling, and changes its other limits either way. A limit of 0 stays as it is. */
+    public CompletableFuture<Response.Done> setLimits(
+            int instrumentId, long maxPrice, long maxQuantity, long maxOpenInterest) {
+        return call(buffer -> new SetLimitsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .instrumentId(int16(instrumentId))
+                .maxPrice(maxPrice)
+                .maxQuantity(maxQuantity)
+                .maxOpenInterest(maxOpenInterest));
+    }
+
     public CompletableFuture<Response.Done> blockAccount(int accountId, boolean blocked) {
         return call(buffer -> new BlockAccountEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
@@ -257,7 +294,7 @@ public abstract class OperatorRequests {
 
     /**
      * The one request that a price feed's session may make. A price far from the index is rejected with {@code SuspectIndex}
-     * until a second confirms the jump, so a feed should just carry on. The price counts as observed at this call, and is rejected with
+     * until a quorum of the book's feeds confirms the jump, so a feed should just carry on. The price counts as observed at this call, and is rejected with
      * {@code StaleIndex} if it then waits for over 5 s. So make the call as soon as you have the price.
      * While over a thousand requests have no outcome, the oldest for 2 s, the library refuses it as {@code Overloaded}.
      */

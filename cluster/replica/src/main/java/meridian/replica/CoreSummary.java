@@ -29,7 +29,8 @@ record CoreSummary(
         long footprintBytes,
         long roomBytes,
         long heapNeededBytes,
-        StorageView storage) {
+        StorageView storage,
+        boolean riskIsCurrent) {
 
     static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse) {
         ControlView control = core.control();
@@ -51,6 +52,7 @@ record CoreSummary(
                 core.footprintBytes(),
                 core.roomBytes(),
                 core.heapNeededBytes(),
-                control.storage());
+                control.storage(),
+                core.riskIsCurrent());
     }
 }

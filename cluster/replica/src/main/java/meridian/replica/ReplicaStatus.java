@@ -46,6 +46,7 @@ final class ReplicaStatus {
     private volatile long updatedNanos;
     private volatile boolean starved;
     private volatile boolean stoppedToSave;
+    private volatile boolean riskIsCurrent;
     private volatile boolean heldBack;
     private volatile long echoNanos;
     private long headMovedNanos;
@@ -69,6 +70,10 @@ final class ReplicaStatus {
                 "uncertified", "1 while output is stopped for want of agreeing witnesses", () -> uncertified ? 1 : 0);
         admin.gauge("stopped_to_save", "1 while the core stands still for a snapshot", () -> stoppedToSave ? 1 : 0);
         admin.gauge("witnesses_named", "How many witnesses there are", () -> witnesses.length);
+        admin.gauge(
+                "risk_current",
+                "1 while some risk replica is current, as the sequence shows it",
+                () -> riskIsCurrent ? 1 : 0);
         admin.gauge("rules", "The rule version last activated", () -> rules);
         admin.gauge("rules_in_use", "The newest rule version that a book or a new listing has", () -> rulesInUse);
         admin.gauge("rules_max", "The newest rule version in this binary", Core::newestRules);
@@ -116,6 +121,7 @@ final class ReplicaStatus {
             showCertified(Math.min(applied, follower.certifier().certified()), follower.chains());
         }
         requests = core.requests();
+        riskIsCurrent = core.riskIsCurrent();
         witnesses = follower.certifier().witnesses();
         secondsToCatchUp = progress.secondsToCatchUp();
 

@@ -7,6 +7,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListAssetEncoder;
@@ -107,6 +108,7 @@ class CoreMemoryTest {
                         .indexStepBps((short) 250)
                         .tierQuantity(1)
                         .maxOpenInterest(1)
+                        .allowFewerFeeds(Flag.Yes)
                         .impactNotional(1));
     }
 

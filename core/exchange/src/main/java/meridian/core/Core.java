@@ -77,8 +77,8 @@ public final class Core extends ExchangeView implements RecordHandler {
         long gapNanos = timeNanos - state.venue.lastTimeNanos();
         state.nodes.onTimePassed(gapNanos);
         state.storage.onTimePassed(gapNanos);
+        state.riskWatch.onTimePassed(gapNanos);
         recentStarts().onTimePassed(gapNanos, timeNanos);
-        trading.indexPrices().onTimePassed(gapNanos);
         input.load(kind, writerId, payload, offset, length);
         input.begin(chain);
         switch (kind) {

@@ -15,6 +15,7 @@ import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
 
 /** Records that the venue's own nodes write. They have no outcome, and one that makes no sense is ignored. */
@@ -33,6 +34,7 @@ final class NodeRecords {
     private final DiskReportDecoder diskReport;
     private final SnapshotMarkerDecoder marker;
     private final LiquidateDecoder liquidate;
+    private final RiskAliveDecoder riskAlive;
     private final ReserveClearingNumberDecoder reserve;
     private final ClearingLogonDecoder clearingLogon;
     private final ClearingResumeDecoder clearingResume;
@@ -50,6 +52,7 @@ final class NodeRecords {
         fence = input.bind(new FenceDecoder()::wrap);
         diskReport = input.bind(new DiskReportDecoder()::wrap);
         marker = input.bind(new SnapshotMarkerDecoder()::wrap);
+        riskAlive = input.bind(new RiskAliveDecoder()::wrap);
         liquidate = input.bind(new LiquidateDecoder()::wrap);
         reserve = input.bind(new ReserveClearingNumberDecoder()::wrap);
         clearingLogon = input.bind(new ClearingLogonDecoder()::wrap);
@@ -76,6 +79,8 @@ final class NodeRecords {
             state.footprint.onAnnouncement();
         } else if (input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.BLOCK_LENGTH)) {
             liquidations.onLiquidate(liquidate);
+        } else if (input.isWhole(RiskAliveDecoder.TEMPLATE_ID, RiskAliveDecoder.BLOCK_LENGTH)) {
+            state.riskWatch.onAlive(riskAlive.seenTime());
         } else if (input.isWhole(SnapshotMarkerDecoder.TEMPLATE_ID, SnapshotMarkerDecoder.BLOCK_LENGTH)) {
             admin.control().onSnapshotMarker(marker);
         } else if (input.isWhole(FenceDecoder.TEMPLATE_ID, FenceDecoder.BLOCK_LENGTH)) {

@@ -45,7 +45,9 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityDecoder;
+import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
@@ -229,12 +231,25 @@ final class Requests {
                 ListAssetDecoder.BLOCK_LENGTH,
                 new ListAssetDecoder()::wrap,
                 markets::onListAsset);
-        routeExtended(
-                ListInstrumentDecoder.TEMPLATE_ID,
-                ListInstrumentDecoder.observedAtEncodingOffset(),
-                ListInstrumentDecoder.BLOCK_LENGTH,
-                bit(SessionKind.Operator),
-                withDone(input.bind(new ListInstrumentDecoder()::wrap), markets::onListInstrument));
+        Handler list = withDone(input.bind(new ListInstrumentDecoder()::wrap), markets::onListInstrument);
+        int observedAt = ListInstrumentDecoder.observedAtEncodingOffset();
+        int feeds = ListInstrumentDecoder.feedsEncodingOffset();
+        templates[ListInstrumentDecoder.TEMPLATE_ID] =
+                new Template(observedAt, ListInstrumentDecoder.BLOCK_LENGTH, bit(SessionKind.Operator), id -> {
+                    input.zeroIfAbsent(observedAt, feeds);
+                    input.zeroIfAbsent(feeds, ListInstrumentDecoder.BLOCK_LENGTH);
+                    return list.on(id);
+                });
+        operator(
+                SetFeedsDecoder.TEMPLATE_ID,
+                SetFeedsDecoder.BLOCK_LENGTH,
+                new SetFeedsDecoder()::wrap,
+                markets::onSetFeeds);
+        operator(
+                SetLimitsDecoder.TEMPLATE_ID,
+                SetLimitsDecoder.BLOCK_LENGTH,
+                new SetLimitsDecoder()::wrap,
+                markets::onSetLimits);
         operator(
                 SetInstrumentStatusDecoder.TEMPLATE_ID,
                 SetInstrumentStatusDecoder.BLOCK_LENGTH,

@@ -11,14 +11,16 @@ import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
 import meridian.core.fixture.RiskReplicas;
 import meridian.core.fixture.Sender;
+import meridian.core.view.FeedView;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One feed is wrong while the others are right, and a long of $4.8 million has a tenth of that behind it (K12). */
 class BrokenFeedTest {
@@ -54,6 +56,7 @@ class BrokenFeedTest {
         for (int feed = SOUND; feed <= BROKEN; feed++) {
             send.openSession(feed, SessionKind.PriceFeed, 0);
         }
+        send.setFeeds(BOOK, SOUND, ALSO_SOUND, BROKEN);
     }
 
     @ParameterizedTest(name = "at {0}% of the first price")
@@ -194,15 +197,11 @@ class BrokenFeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "M12: two dead feeds of three need an operator", withExceptions = AssertionError.class)
-    void aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds() {
+    void aSlowFeedThatOutlivesTwoOthersIsBelievedOnceTheOperatorHasDeclaredItAlone() {
         price(BROKEN, 100);
         price(ALSO_SOUND, 100);
+        send.setFeeds(BOOK, SOUND);
 
-        aSlowFeedFalls();
-    }
-
-    private void aSlowFeedFalls() {
         for (int turn = 0; turn < 5; turn++) {
             price(SOUND, 100 - 2 * turn);
             tickFor(29);
@@ -211,22 +210,14 @@ class BrokenFeedTest {
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 92 / 100);
     }
 
-    @ParameterizedTest(name = "{0} of them")
-    @ValueSource(ints = {1, 2})
-    void butItIsOnceTheOperatorHasDisabledThem(int disabled) {
-        price(BROKEN, 100);
-        price(ALSO_SOUND, 100);
-        for (int feed = BROKEN; feed > BROKEN - disabled; feed--) {
-            send.disable(feed, Flag.Yes);
-        }
-
-        aSlowFeedFalls();
-    }
-
-    @Test
-    void untilThenItMovesNothingAndRaisesTheAlertWhenTheIndexTimesOut() {
+    @ParameterizedTest(name = "though {0} others are disabled")
+    @ValueSource(ints = {0, 1, 2})
+    void untilThenItMovesNothing(int disabled) {
         price(SOUND, 100);
         price(ALSO_SOUND, 100);
+        for (int feed = SOUND; feed < SOUND + disabled; feed++) {
+            send.disable(feed, Flag.Yes);
+        }
 
         for (int second = 0; second <= 61; second++) {
             price(BROKEN, second % 3 < 2 ? 50 : 99);
@@ -237,23 +228,7 @@ class BrokenFeedTest {
         price(Sender.OPERATOR, 100);
         tickFor(601);
         price(BROKEN, 99);
-        assertThat(venue.rejection()).isEqualTo(RejectReason.SuspectIndex);
         assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
-    }
-
-    @Test
-    void theLastOfTwoIsBelievedInTheEndThoughTheSequenceStallsBeforeEachOfItsPrices() {
-        price(BROKEN, 100);
-        price(ALSO_SOUND, 100);
-        send.disable(BROKEN, Flag.Yes);
-
-        for (int turn = 0; turn < 8; turn++) {
-            assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
-            send.advance(2 * SECOND_NANOS);
-            price(SOUND, 90);
-        }
-
-        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 90 / 100);
     }
 
     @Test
@@ -265,17 +240,20 @@ class BrokenFeedTest {
         itDoesNotSetTheMarkOfANewListing(ALSO_SOUND);
     }
 
-    private int listAt100(int book) {
-        send.listing(book, InstrumentKind.Perpetual, 0, 100)
+    private int listAt100(int book, int... feeds) {
+        ListInstrumentEncoder listing = send.listing(book, InstrumentKind.Perpetual, 0, 100)
                 .quantityDecimals((short) 6)
                 .indexStepBps((short) 250);
+        for (int place = 0; place < feeds.length; place++) {
+            listing.feeds(place, feeds[place]);
+        }
         send.request(Sender.OPERATOR);
         assertThat(venue.rejection()).isNull();
         return book;
     }
 
     private void itDoesNotSetTheMarkOfANewListing(int secondSoundFeed) throws IOException {
-        int listed = listAt100(BOOK + 1);
+        int listed = listAt100(BOOK + 1, SOUND, secondSoundFeed, BROKEN);
         Core restored = Cores.copy(venue.core);
         venue.alsoTo(restored);
 
@@ -289,7 +267,6 @@ class BrokenFeedTest {
         assertThat(venue.core.markPrice(listed)).isEqualTo(101);
     }
 
-    /** A fourth feed pushes its word out of the book. If that one replaces a sound feed, the book is left with two words. */
     @ParameterizedTest(name = "as a replacement: {0}")
     @ValueSource(booleans = {false, true})
     void norByKeepingQuietBesideAFourth(boolean replacement) throws IOException {
@@ -312,7 +289,7 @@ class BrokenFeedTest {
         itDoesNotSetTheMarkOfANewListing(ALSO_SOUND);
     }
 
-    /** The sound feeds are silent meanwhile. Each spare speaks once, which pushes a sound word out, and is then disabled. */
+    /** The sound feeds are silent meanwhile. Each spare speaks once, and is then disabled. */
     @ParameterizedTest(name = "{0} of them")
     @ValueSource(ints = {1, 2, 3})
     void norOnceSparesHaveComeAndGone(int spares) throws IOException {
@@ -337,34 +314,6 @@ class BrokenFeedTest {
     }
 
     @Test
-    void aSpareThatNeverSpeaksDoesNotUndoTheOperatorsStep() {
-        send.openSession(FOURTH, SessionKind.PriceFeed, 0);
-        for (int feed = SOUND; feed <= BROKEN; feed++) {
-            price(feed, 100);
-        }
-        send.disable(BROKEN, Flag.Yes);
-        send.disable(ALSO_SOUND, Flag.Yes);
-
-        aSlowFeedFalls();
-    }
-
-    /** The cost of counting the others on any book, and the runbook's way round it. */
-    @Test
-    void soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn() {
-        price(SOUND, 100);
-        price(ALSO_SOUND, 100);
-        int own = listAt100(BOOK + 1);
-
-        send.index(BROKEN, own, 101, send.nowNanos());
-        assertThat(venue.core.markPrice(own)).isEqualTo(100);
-
-        send.openSession(FOURTH, SessionKind.PriceFeed, 0);
-        send.index(FOURTH, own, 101, send.nowNanos());
-        assertThat(venue.core.markPrice(own)).isEqualTo(101);
-    }
-
-    @Test
-    @ExpectedToFail(value = "M12: a feed counts only once it has spoken", withExceptions = AssertionError.class)
     void norByBeingTheFirstEverToSpeak() {
         price(BROKEN, 50);
         price(BROKEN, 50);
@@ -374,15 +323,16 @@ class BrokenFeedTest {
         expectNoLoss();
     }
 
-    /** Until the others speak, these are the records of the case above. So a count of the open sessions cannot tell the two apart. */
+    /** Only the declaration tells this from the case above. */
     @Test
     void butThreeFeedsThatEachHaveBooksOfTheirOwnAreBelieved() {
+        send.setFeeds(BOOK, SOUND);
         fall(percent -> price(SOUND, percent));
 
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 86 / 100);
         expectNoLoss();
         for (int feed = ALSO_SOUND; feed <= BROKEN; feed++) {
-            int ownBook = listAt100(feed);
+            int ownBook = listAt100(feed, feed);
             send.index(feed, ownBook, 101, send.nowNanos());
             assertThat(venue.core.markPrice(ownBook)).isEqualTo(101);
         }
@@ -398,6 +348,10 @@ class BrokenFeedTest {
         price(BROKEN, 100);
         price(BROKEN, 100);
 
+        venue.order(venue.open(3, 1_000 * USD), BOOK, Side.Buy, 1, MARK);
+        assertThat(venue.rejection()).isEqualTo(RejectReason.NoPriceQuorum);
+        send.advance(1); // The last moment of the index's own timeout has passed.
+        send.tick();
         assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
     }
 
@@ -439,18 +393,21 @@ class BrokenFeedTest {
         expectNoLoss();
     }
 
-    /** That is what an outage looks like which the venue could not measure. */
     @Test
-    void butIfAllClocksAreAheadTheIndexIsStale() {
+    void ifAllClocksAreAheadTheQuorumIsLost() {
         for (int feed = SOUND; feed <= BROKEN; feed++) {
             price(feed, 100);
         }
 
-        for (int feed = SOUND; feed <= BROKEN; feed++) {
-            priceFromTheFuture(feed, 100);
+        for (int second = 0; second < 7; second++) {
+            tickFor(10);
+            for (int feed = SOUND; feed <= BROKEN; feed++) {
+                priceFromTheFuture(feed, 100);
+                assertThat(venue.rejection()).isEqualTo(RejectReason.StaleIndex);
+            }
         }
 
-        assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
+        assertThat(venue.core.instrument(BOOK).feeds()).noneMatch(FeedView::fresh);
     }
 
     /** The others take turns, and each has moved by more than a step since the other's last price. */
@@ -469,27 +426,10 @@ class BrokenFeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K12: of two feeds, the wrong one can hold the index",
-            withExceptions = AssertionError.class)
-    void oneOfTwoDoesNotHoldUpLiquidation() {
-        fall(percent -> {
-            price(BROKEN, 150);
-            price(SOUND, percent);
-        });
-        for (int second = 0; second < 4; second++) {
-            price(SOUND, 86);
-            risk.run(1_000);
-        }
-
-        expectNoLoss();
-    }
-
-    @Test
-    @ExpectedToFail(value = "K12: a feed's last word counts for 3 s", withExceptions = AssertionError.class)
-    void norDoesOneWildPriceAfterWhichItStops() {
+    void oneWildPriceAfterWhichItStopsHoldsNothingUp() {
         fall(percent -> {
             price(SOUND, percent);
+            price(ALSO_SOUND, percent);
             if (percent == 93) {
                 price(BROKEN, 150);
             }

@@ -42,9 +42,9 @@ class FeedGuaranteesTest {
                 if (feed >= survivors.size()) {
                     venue.feeds.get(feed).dueMillis = Integer.MAX_VALUE;
                 }
-                // The last one needs an operator, though it is enough that one of the others is disabled.
-                if (survivors.size() == 1 && (feed == 1 || feed == 2 && venue.random.nextBoolean())) {
-                    venue.feeds.get(feed).disable();
+                // The last one needs an operator.
+                if (survivors.size() == 1 && feed == 1) {
+                    venue.declare(survivors);
                 }
                 if (venue.random.nextInt(3) == 0) {
                     venue.outage(anyOutageMillis(venue), venue.random.nextBoolean());

@@ -15,10 +15,10 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.reference.model.Exchange;
 import org.junit.jupiter.api.Test;
 
-/** The generated sequences have only three feeds, so the model is asked here about six that are disabled and enabled. */
+/** The generated sequences have only three feeds, so the model is asked here about eight that come and go. */
 class ManyFeedsTest {
     private static final int FIRST_FEED = 100;
-    private static final int FEEDS = 6;
+    private static final int FEEDS = 8;
     private static final int BOOKS = 2;
 
     @Test
@@ -55,13 +55,21 @@ class ManyFeedsTest {
         SplittableRandom random = new SplittableRandom(seed);
         int feed = FIRST_FEED;
         for (int turn = 0; turn < 500; turn++) {
-            send.advance(random.nextInt(12) * 100_000_000L);
-            feed = random.nextInt(4) == 0 ? FIRST_FEED + random.nextInt(FEEDS) : feed;
-            if (random.nextInt(4) > 0) {
+            send.advance(random.nextInt(4) * 100_000_000L);
+            feed = random.nextInt(4) > 0 ? FIRST_FEED + random.nextInt(FEEDS) : feed;
+            if (turn % 50 == 0) {
+                int[] feeds = random.ints(random.nextInt(16), FIRST_FEED, FIRST_FEED + FEEDS)
+                        .distinct()
+                        .limit(7)
+                        .toArray();
+                send.setFeeds(1 + random.nextInt(BOOKS), feeds);
+                send.listing(10 + turn, InstrumentKind.Perpetual, 0, 100).quorum((short) random.nextInt(FEEDS));
+                send.request(Sender.OPERATOR);
+            } else if (random.nextInt(20) > 0) {
                 send.index(feed, 1 + random.nextInt(BOOKS), 94 + random.nextInt(12), send.nowNanos());
             } else {
                 int other = FIRST_FEED + random.nextInt(FEEDS);
-                send.disable(other, random.nextBoolean() ? Flag.Yes : Flag.No);
+                send.disable(other, random.nextInt(4) == 0 ? Flag.Yes : Flag.No);
                 send.login(other);
             }
         }

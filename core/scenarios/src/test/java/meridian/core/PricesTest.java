@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PricesTest {
     private static final long SECOND_NANOS = 1_000_000_000;
@@ -103,12 +103,14 @@ class PricesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K12: one feed's two wrong prices look like a true jump",
-            withExceptions = AssertionError.class)
     void twoWildPricesFromOneFeedMoveNothing() {
-        exchange.send.index(PERPETUAL, MARK / 2);
-        exchange.send.index(PERPETUAL, MARK / 2);
+        for (int feed = 100; feed <= 102; feed++) {
+            exchange.send.openSession(feed, SessionKind.PriceFeed, 0);
+        }
+        exchange.send.setFeeds(PERPETUAL, 100, 101, 102);
+
+        exchange.send.index(100, PERPETUAL, MARK / 2, exchange.send.nowNanos());
+        exchange.send.index(100, PERPETUAL, MARK / 2, exchange.send.nowNanos());
 
         assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
     }

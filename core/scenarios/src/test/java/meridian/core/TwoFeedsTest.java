@@ -26,6 +26,7 @@ class TwoFeedsTest {
     TwoFeedsTest() {
         send.openSession(SOUND, SessionKind.PriceFeed, 0);
         send.openSession(OTHER, SessionKind.PriceFeed, 0);
+        send.setFeeds(PERPETUAL, SOUND, OTHER);
         price(SOUND, MARK);
     }
 
@@ -79,27 +80,26 @@ class TwoFeedsTest {
     }
 
     @Test
-    void oneThatHasStoppedHoldsTheOtherBackForThreeSeconds() {
+    void oneThatHasStoppedHoldsTheOtherBackUntilTheOperatorSaysOtherwise() {
         price(OTHER, MARK);
-        for (int second = 1; second <= 3; second++) {
-            send.advance(1_000 * MILLI_NANOS);
+        for (int second = 1; second <= 50; second++) {
+            send.advance((second % 2 + 1) * 1_000 * MILLI_NANOS);
             price(SOUND, MARK / 2);
             price(SOUND, MARK / 2);
             assertThat(mark()).isEqualTo(MARK);
         }
 
-        send.advance(1);
+        send.setFeeds(PERPETUAL, SOUND);
         price(SOUND, MARK / 2);
 
         assertThat(mark()).isEqualTo(MARK / 2);
     }
 
     @Test
-    void aWordIsAnOpinionForExactlyThreeSeconds() {
+    void aPriceCountsForExactlySixSeconds() {
         for (int nanosMore = 1; nanosMore >= 0; nanosMore--) {
             price(OTHER, MARK / 2);
-            price(Sender.OPERATOR, MARK);
-            send.advance(3_000 * MILLI_NANOS + nanosMore);
+            send.advance(6_000 * MILLI_NANOS + nanosMore);
             price(SOUND, MARK / 2);
 
             assertThat(mark()).isEqualTo(nanosMore == 0 ? MARK / 2 : MARK);
@@ -108,7 +108,7 @@ class TwoFeedsTest {
     }
 
     @Test
-    void butAnOutageLeavesNeitherAlone() {
+    void anOutageLeavesNeitherAlone() {
         send.advance(10_000 * MILLI_NANOS);
         price(OTHER, MARK / 2);
         price(OTHER, MARK / 2);

@@ -20,6 +20,7 @@ import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimelineCause;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,6 +44,8 @@ class UntrustedPricesTest {
 
     UntrustedPricesTest() {
         send.openSession(FEED, SessionKind.PriceFeed, 0);
+        send.setFeeds(PERPETUAL, FEED);
+        send.index(FEED, PERPETUAL, MARK, send.nowNanos());
     }
 
     @Test
@@ -94,7 +97,7 @@ class UntrustedPricesTest {
     void norDoesOneEndADoubtThatANewerPriceRaised() {
         long seenNanos = send.nowNanos();
         send.advance(4 * SECOND_NANOS);
-        send.index(PERPETUAL, MARK * 7 / 10);
+        send.index(FEED, PERPETUAL, MARK * 7 / 10, send.nowNanos());
 
         send.index(FEED, PERPETUAL, MARK, seenNanos);
         trader.buys(COIN).at(MARK);
@@ -126,9 +129,8 @@ class UntrustedPricesTest {
         assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
     }
 
-    /** Venue time moves on by just a minute for an outage that it could not measure. */
     @Test
-    void anOutageOfAMinuteOutlastsAnyTimeout() {
+    void aNewTimelineOutlastsAnyTimeout() {
         Crowd venue = new Crowd(1);
         int buyer = venue.open(1, 1_000);
         venue.trade(buyer, venue.open(2, 1_000), 1, 1, Crowd.PRICE);
@@ -136,7 +138,7 @@ class UntrustedPricesTest {
         venue.send.withdraw(1, DOLLARS, 1);
         assertThat(venue.rejection()).isNull();
 
-        venue.send.advance(60 * SECOND_NANOS);
+        venue.send.startTimeline(7, TimelineCause.ColdStart);
         venue.send.withdraw(1, DOLLARS, 1);
         assertThat(venue.rejection()).isEqualTo(RejectReason.StaleIndex);
         venue.order(buyer, 1, Side.Buy, 1, Crowd.PRICE);
@@ -147,15 +149,14 @@ class UntrustedPricesTest {
         assertThat(venue.rejection()).isNull();
     }
 
-    /** The feed's clock ran on for ten minutes, and venue time for one. So some of the prices that waited look new. */
+    /** The feed's clock ran on through an outage that venue time missed. */
     @Test
-    void pricesFromTheFutureShowThatThoseBeforeThemWereOld() {
+    void pricesFromTheFutureDoNotOpenTheBookInANewTimeline() {
         goLong(trader);
-        long beganNanos = send.nowNanos();
-        send.advance(60 * SECOND_NANOS);
+        send.startTimeline(7, TimelineCause.ColdStart);
 
-        for (int second = 1; second <= 600; second++) {
-            send.index(FEED, PERPETUAL, MARK, beganNanos + second * SECOND_NANOS);
+        for (int second = 6; second <= 600; second++) {
+            send.index(FEED, PERPETUAL, MARK, send.nowNanos() + second * SECOND_NANOS);
         }
 
         send.withdraw(trader.account(), DOLLARS, 1);
@@ -189,7 +190,7 @@ class UntrustedPricesTest {
         send.withdraw(trader.account(), COINS, 1);
         exchange.expectOperator("done");
 
-        send.index(PERPETUAL, MARK);
+        send.index(FEED, PERPETUAL, MARK, send.nowNanos());
         send.withdraw(trader.account(), DOLLARS, 1);
         exchange.expectOperator("done");
     }
@@ -198,10 +199,11 @@ class UntrustedPricesTest {
     @EnumSource
     void norCanItBeGivenAwayOnAnotherBook(Doubt doubt) {
         list(send.nowNanos());
+        send.index(FEED, OTHER, MARK, send.nowNanos());
         goLong(trader);
         goLong(trader.on(OTHER));
         raise(doubt);
-        send.index(OTHER, MARK);
+        send.index(FEED, OTHER, MARK, send.nowNanos());
 
         trader.on(OTHER).buys(COIN).at(MARK * 11 / 10);
         trader.isRefused(RejectReason.StaleIndex);
@@ -230,7 +232,7 @@ class UntrustedPricesTest {
         send.setStatus(PERPETUAL, InstrumentStatus.Delisted);
         exchange.expectOperator("rejected: StaleIndex 0");
 
-        send.index(PERPETUAL, MARK);
+        send.index(FEED, PERPETUAL, MARK, send.nowNanos());
         send.setStatus(PERPETUAL, InstrumentStatus.Delisted);
         send.advance(60 * SECOND_NANOS);
         send.withdraw(trader.account(), DOLLARS, 1);
@@ -241,7 +243,7 @@ class UntrustedPricesTest {
         if (doubt == Doubt.STALE) {
             send.advance(60 * SECOND_NANOS);
         } else {
-            send.index(PERPETUAL, MARK * 7 / 10);
+            send.index(FEED, PERPETUAL, MARK * 7 / 10, send.nowNanos());
         }
     }
 

@@ -5,7 +5,9 @@ import meridian.protocol.Channel;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.RoleFactory;
+import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
+import meridian.risk.liquidation.Proposer;
 import meridian.risk.query.Queries;
 
 /** The risk role: answers queries and proposes liquidations, both from the core's state. See docs/queries.md. */
@@ -17,12 +19,16 @@ public final class Risk implements RoleFactory {
 
     @Override
     public Role open(ReplicaContext replica) {
-        return new RiskRole(new Queries(replica), new Liquidator(replica), new VenueWatch(replica));
+        Heartbeat heartbeat =
+                new Heartbeat(Proposer.of(replica), replica.node().clock().nanoTime());
+        return new RiskRole(new Queries(replica), new Liquidator(replica), heartbeat, new VenueWatch(replica));
     }
 
-    private record RiskRole(Queries queries, Liquidator liquidator, VenueWatch watch) implements Role {
+    private record RiskRole(Queries queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch)
+            implements Role {
         @Override
         public int poll(long nowNanos) {
+            heartbeat.poll(nowNanos);
             watch.poll(nowNanos);
             return liquidator.poll(nowNanos) + queries.poll(nowNanos);
         }

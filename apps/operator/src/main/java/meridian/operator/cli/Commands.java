@@ -33,7 +33,9 @@ import meridian.operator.cli.venue.MarketCommands;
 import meridian.operator.cli.venue.MoneyCommands;
 import meridian.operator.cli.venue.RulesCommands;
 import meridian.operator.cli.venue.SetCapacityCommand;
+import meridian.operator.cli.venue.SetFeedsCommand;
 import meridian.operator.cli.venue.SetIndexCommand;
+import meridian.operator.cli.venue.SetLimitsCommand;
 import meridian.operator.cli.venue.SetRetentionCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -73,6 +75,8 @@ public final class Commands {
                             SetCapacityCommand.class,
                             SetRetentionCommand.class,
                             SetIndexCommand.class,
+                            SetFeedsCommand.class,
+                            SetLimitsCommand.class,
                             IndexFeedCommand.class)),
             new Group(
                     "Upgrade",

@@ -1,24 +1,31 @@
 package meridian.operator.venue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Decimals;
 import meridian.client.OperatorClient;
 import meridian.client.Order;
 import meridian.client.References;
+import meridian.client.RejectedException;
 import meridian.client.TraderClient;
 import meridian.client.query.ReferenceData;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.client.query.ReferenceData.Instrument;
+import meridian.operator.cluster.Await;
 import meridian.protocol.Credential;
+import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
 
 /** Four markets, two funded traders, and a market maker's orders for them to trade with. */
 public final class ExampleVenue {
     public static final int PRICE_FEED = 2;
     public static final int CLEARING = 3;
+    public static final List<Integer> PRICE_FEEDS = List.of(PRICE_FEED, 4, 5);
     // Each trader has an account and a session of the same number.
     public static final int MARKET_MAKER = 10;
     public static final int ALICE = 11;
@@ -33,6 +40,7 @@ public final class ExampleVenue {
     /** The simulated traders send at most 100 a second for each market, and the market maker 80 in all. */
     private static final int ORDERS_PER_SECOND = 10_000;
 
+    private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(30);
     private static final int QUOTED_LEVELS = 10;
     private static final int LEVEL_SPACING_BPS = 5;
 
@@ -53,10 +61,18 @@ public final class ExampleVenue {
         }
     }
 
+    /** Those of its feeds whose passwords are known here. */
+    public static List<Integer> priceFeeds(Venue venue) {
+        return PRICE_FEEDS.stream()
+                .filter(id -> venue.passwords().find(id).isPresent())
+                .toList();
+    }
+
     private void seed() {
         for (Asset asset : List.of(USD, BTC, ETH)) {
             requests.add(operator.listAsset(asset.id(), asset.symbol(), asset.decimals()));
         }
+        PRICE_FEEDS.forEach(id -> openSession(id, SessionKind.PriceFeed, 0));
         ListingTerms bitcoin = ListingTerms.of("60000", "0.01", "0.00000001");
         ListingTerms ether = ListingTerms.of("3000", "0.01", "0.001");
         // One account may hold a fiftieth of these, which leaves room for the market maker's quotes.
@@ -66,7 +82,6 @@ public final class ExampleVenue {
         list(2, "ETH-USD", ETH, ether);
         list(3, "BTC-PERP", null, bitcoin);
         list(4, "ETH-PERP", null, ether);
-        openSession(PRICE_FEED, SessionKind.PriceFeed, 0);
         openSession(CLEARING, SessionKind.Clearing, 0);
         openTrader(MARKET_MAKER, "100000000", "1000", "10000");
         SIMULATED_TRADERS.forEach(id -> openTrader(id, "100000000", "1000", "10000"));
@@ -105,9 +120,36 @@ public final class ExampleVenue {
                 sessionId, kind, accountId, false, ORDERS_PER_SECOND, ORDERS_PER_SECOND, Credential.of(password)));
     }
 
+    /** They take no opening order until a quorum of feeds and a risk replica have spoken. */
+    private void openPerpetuals(ReferenceData reference, TraderClient maker) {
+        List<Instrument> perpetuals = reference.instruments().stream()
+                .filter(instrument -> instrument.kind() == InstrumentKind.Perpetual)
+                .toList();
+        Instrument first = perpetuals.get(0);
+        Order trial = Order.limit(
+                        first.id(), Side.Buy, first.referencePrice(), Decimals.parse("1", first.quantityDecimals()))
+                .timeInForce(TimeInForce.ImmediateOrCancel);
+        Await.until("the perpetuals to open", OPENING_TIMEOUT, () -> {
+            PRICE_FEEDS.forEach(id -> sendFirstPrices(id, perpetuals));
+            try {
+                Venue.outcome(maker.place(trial));
+                return Optional.empty();
+            } catch (RejectedException e) {
+                return Optional.of(e.getMessage());
+            }
+        });
+    }
+
+    private void sendFirstPrices(int sessionId, List<Instrument> perpetuals) {
+        try (OperatorClient feed = venue.as(sessionId).operator()) {
+            perpetuals.forEach(book -> Venue.outcome(feed.indexPrice(book.id(), book.referencePrice())));
+        }
+    }
+
     /** One coin at the best price, two at the next, and so on. */
     private void quote(ReferenceData reference) {
         try (TraderClient maker = venue.as(MARKET_MAKER).trader(response -> {})) {
+            openPerpetuals(reference, maker);
             for (Instrument instrument : reference.instruments()) {
                 for (int level = 1; level <= QUOTED_LEVELS; level++) {
                     long distance = instrument.referencePrice() * level * LEVEL_SPACING_BPS / 10_000;

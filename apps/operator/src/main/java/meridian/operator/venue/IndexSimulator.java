@@ -15,7 +15,7 @@ import meridian.protocol.sbe.InstrumentStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stands in for a real price feed: every perpetual's index wanders about its listing's reference price. */
+/** Stands in for a real price feed: the price of each perpetual that has declared it wanders about the mark. */
 public final class IndexSimulator {
     private static final Logger LOG = LoggerFactory.getLogger(IndexSimulator.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -31,10 +31,7 @@ public final class IndexSimulator {
         this.venue = venue;
     }
 
-    /**
-     * Runs until interrupted, and outlasts any trouble in the cluster. A price that is rejected as suspect, because somebody
-     * has moved the index by hand, is confirmed by the next.
-     */
+    /** Runs until interrupted, and outlasts any trouble in the cluster. */
     public void run() {
         while (true) {
             try (OperatorClient feed = venue.operator()) {
@@ -54,6 +51,7 @@ public final class IndexSimulator {
         return Catalogue.of(venue).reference().instruments().stream()
                 .filter(listed ->
                         listed.kind() == InstrumentKind.Perpetual && listed.status() != InstrumentStatus.Delisted)
+                .filter(listed -> listed.feeds().stream().anyMatch(feed -> feed.sessionId() == venue.sessionId()))
                 .toList();
     }
 
@@ -61,6 +59,7 @@ public final class IndexSimulator {
         double deviation = deviations.getOrDefault(perpetual.id(), 0.0) * (1 - PULL_TO_REFERENCE)
                 + random.nextGaussian() * STEP_DEVIATION;
         deviations.put(perpetual.id(), deviation);
-        return Math.round(perpetual.referencePrice() * (1 + deviation));
+        long price = Math.round(perpetual.referencePrice() * (1 + deviation));
+        return Math.max(perpetual.tickSize(), Math.min(perpetual.maxPrice(), price));
     }
 }

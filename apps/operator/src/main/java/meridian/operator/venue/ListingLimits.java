@@ -57,12 +57,9 @@ public final class ListingLimits {
                 .wrap(encoded.buffer(), encoded.offset(), encoded.sbeBlockLength(), encoded.sbeSchemaVersion());
         within("--tick", listing.tickSize(), 1, MAX_UNITS, units.priceDecimals());
         within("--lot", listing.lotSize(), 1, MAX_UNITS, units.quantityDecimals());
-        within("--max-price", listing.maxPrice(), listing.tickSize(), MAX_UNITS, units.priceDecimals());
-        require(listing.maxPrice() % listing.tickSize() == 0, "--max-price must be a multiple of --tick");
+        checkMaxPrice(listing.maxPrice(), listing.tickSize(), listing.tickSize(), units);
         within("--price", listing.referencePrice(), listing.tickSize(), listing.maxPrice(), units.priceDecimals());
-        long mostQuantity = units.quantityWorth(MAX_NOTIONAL, listing.maxPrice(), MAX_UNITS);
-        require(mostQuantity >= listing.lotSize(), "one --lot is worth too much at --max-price");
-        within("--max-quantity", listing.maxQuantity(), listing.lotSize(), mostQuantity, units.quantityDecimals());
+        checkMaxQuantity(listing.maxQuantity(), listing.lotSize(), listing.maxPrice(), units);
         within("--min-notional", listing.minNotional(), 0, listing.maxNotional(), units.quoteDecimals());
         within("--band-bps", listing.bandBps(), 1, 9_000, 0);
         within("--taker-fee-bps", listing.takerFeeBps(), 0, 1_000, 0);
@@ -84,13 +81,23 @@ public final class ListingLimits {
         require(listing.indexTimeoutMillis() > 0, "--index-timeout-ms must be positive");
         within("--impact-notional", listing.impactNotional(), 1, MAX_NOTIONAL, units.quoteDecimals());
         require(listing.tierQuantity() % listing.lotSize() == 0, "--tier-quantity must be a multiple of --lot");
-        long mostOpenInterest = units.quantityWorth(BUDGET, listing.maxPrice(), MAX_OPEN_INTEREST);
-        within(
-                "--max-open-interest",
-                listing.maxOpenInterest(),
-                listing.maxQuantity(),
-                mostOpenInterest,
-                units.quantityDecimals());
+        checkMaxOpenInterest(listing.maxOpenInterest(), listing.maxQuantity(), listing.maxPrice(), units);
+    }
+
+    static void checkMaxPrice(long maxPrice, long least, long tick, Units units) {
+        within("--max-price", maxPrice, least, MAX_UNITS, units.priceDecimals());
+        require(maxPrice % tick == 0, "--max-price must be a multiple of --tick");
+    }
+
+    static void checkMaxQuantity(long maxQuantity, long lot, long maxPrice, Units units) {
+        long most = units.quantityWorth(MAX_NOTIONAL, maxPrice, MAX_UNITS);
+        require(most >= lot, "one --lot is worth too much at --max-price");
+        within("--max-quantity", maxQuantity, lot, most, units.quantityDecimals());
+    }
+
+    static void checkMaxOpenInterest(long maxOpenInterest, long maxQuantity, long maxPrice, Units units) {
+        long most = units.quantityWorth(BUDGET, maxPrice, MAX_OPEN_INTEREST);
+        within("--max-open-interest", maxOpenInterest, maxQuantity, most, units.quantityDecimals());
     }
 
     private static void within(String term, long value, long least, long most, int decimals) {

@@ -184,7 +184,7 @@ public final class ListingTerms {
         return Math.max(step, amount - amount % step);
     }
 
-    private static long positive(String term, String text, int decimals) {
+    static long positive(String term, String text, int decimals) {
         long amount = parse(term, text, decimals);
         if (amount <= 0) {
             throw new OperatorException(term + " must be positive");

@@ -12,6 +12,7 @@ import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
 
 /** What is listed on the scratch venue, and who trades there. */
@@ -29,6 +30,9 @@ final class ScratchMarket {
 
     private static final int ACCOUNTS = TRADERS / 3;
     private static final int ASSETS = 3;
+    private static final int FIRST_FEED = FIRST_TRADER + TRADERS;
+    private static final int FEEDS = 3;
+    private static final int BOOKS_WITH_ONE_FEED = INSTRUMENTS / 2;
     private static final int UNREACHED_RATE = 1_000_000;
 
     interface Sequence {
@@ -38,7 +42,9 @@ final class ScratchMarket {
     private final String password = Credential.newPassword();
     private final byte[] credential = Credential.of(password);
     private final Message message = new Message();
+    private final long[] feedRequests = new long[FEEDS];
     private long operatorRequests;
+    private int rounds;
 
     /** Of every session. */
     String password() {
@@ -55,10 +61,13 @@ final class ScratchMarket {
         sequence.append(RecordKind.SERVICE, WITNESSES[0], message);
     }
 
-    void open(Sequence sequence) {
+    void open(Sequence sequence, long venueNanos) {
         for (int id = 1; id <= ASSETS; id++) {
             message.begin(new ListAssetEncoder()).assetId((short) id).symbol("ASSET" + id);
             operate(sequence);
+        }
+        for (int feed = 0; feed < FEEDS; feed++) {
+            openSession(sequence, FIRST_FEED + feed, SessionKind.PriceFeed, 0);
         }
         for (int id = 1; id <= INSTRUMENTS; id++) {
             list(sequence, id);
@@ -70,17 +79,28 @@ final class ScratchMarket {
         for (int trader = 0; trader < TRADERS; trader++) {
             openSession(sequence, FIRST_TRADER + trader, SessionKind.Trader, 1 + trader % ACCOUNTS);
         }
-        moveIndexes(sequence);
-    }
-
-    void moveIndexes(Sequence sequence) {
-        for (int id = 1; id <= INSTRUMENTS; id++) {
-            long price = MID + TICK * (operatorRequests % 7 - 3);
-            message.begin(new IndexPriceEncoder()).instrumentId((short) id).price(price);
-            operate(sequence);
+        for (int feed = 0; feed < FEEDS; feed++) {
+            moveIndexes(sequence, venueNanos);
         }
     }
 
+    /** The feeds take turns. A risk replica speaks too, or the perpetuals would take only closing orders. */
+    void moveIndexes(Sequence sequence, long venueNanos) {
+        int feed = rounds++ % FEEDS;
+        for (int id = feed == 0 ? 1 : BOOKS_WITH_ONE_FEED + 1; id <= INSTRUMENTS; id++) {
+            long price = MID + TICK * (feedRequests[feed] % 7 - 3);
+            message.begin(new IndexPriceEncoder())
+                    .instrumentId((short) id)
+                    .price(price)
+                    .observedAt(venueNanos);
+            message.setClientOrderId(++feedRequests[feed]);
+            sequence.append(RecordKind.REQUEST, FIRST_FEED + feed, message);
+        }
+        message.begin(new RiskAliveEncoder()).seenTime(venueNanos);
+        sequence.append(RecordKind.SERVICE, WITNESSES[0], message);
+    }
+
+    /** Some books have all the feeds, and some only the first, whose prices are judged by other code. */
     private void list(Sequence sequence, int id) {
         boolean perpetual = id % 2 == 0;
         message.begin(new ListInstrumentEncoder())
@@ -107,6 +127,8 @@ final class ScratchMarket {
                 .indexStepBps((short) 1_000)
                 .tierQuantity(200 * LOT)
                 .maxOpenInterest(1_000_000_000)
+                .feeds(0, id <= BOOKS_WITH_ONE_FEED ? FIRST_FEED : 0)
+                .allowFewerFeeds(Flag.Yes)
                 .impactNotional(30 * LOT * MID);
         operate(sequence);
     }

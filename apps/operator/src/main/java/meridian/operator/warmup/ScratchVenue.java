@@ -86,13 +86,13 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     public int doWork(long nowNanos) {
         if (trading && !open) {
             open = true;
-            market.open(this);
+            market.open(this, venueNanos);
         }
         if (nowNanos - tickedNanos >= TICK_NANOS) {
             tickedNanos = nowNanos;
             append(RecordKind.TICK, 0, message.buffer(), 0, 0);
             if (open) {
-                market.moveIndexes(this);
+                market.moveIndexes(this, venueNanos);
             }
         }
         long due = open ? Math.min(MOST_PER_BLOCK, (nowNanos - tradedNanos) / NANOS_PER_REQUEST) : 0;

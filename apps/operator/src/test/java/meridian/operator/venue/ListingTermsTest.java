@@ -16,6 +16,7 @@ import meridian.operator.OperatorException;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
@@ -174,7 +175,7 @@ class ListingTermsTest {
     /** Null if the core refuses it. */
     private Listing list(int id, Asset base, Asset quote, String options) {
         ListingTerms terms = CommandLine.populateCommand(new ListingTerms(), options.split(" "));
-        terms.encode(blank(new ListInstrumentEncoder()), id, "BOOK-" + id, base, quote);
+        terms.encode(blank(new ListInstrumentEncoder()).allowFewerFeeds(Flag.Yes), id, "BOOK-" + id, base, quote);
         send(RecordKind.REQUEST, ListInstrumentEncoder.BLOCK_LENGTH);
         return core.instrument(id) == null ? null : core.instrument(id).listing();
     }

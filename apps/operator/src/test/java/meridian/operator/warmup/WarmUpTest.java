@@ -69,7 +69,7 @@ class WarmUpTest {
                 core.onRecord(core.sequence() + 1, 2, kind, writerId, message.buffer(), 0, message.length());
         ScratchMarket market = new ScratchMarket();
         market.found(sequence);
-        market.open(sequence);
+        market.open(sequence, 2);
         assertThat(rejections).isEmpty();
 
         Message request = new Message();

@@ -2,6 +2,7 @@ package meridian.client.query;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import meridian.protocol.sbe.AssetReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
@@ -13,6 +14,16 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
     public record Asset(int id, String symbol, int decimals) {
         static Asset of(AssetReportDecoder report) {
             return new Asset(report.assetId(), report.symbol(), report.decimals());
+        }
+    }
+
+    /** One of a book's declared price feeds. It is fresh if a price of its has arrived in the last 6 s. */
+    public record Feed(int sessionId, boolean fresh) {
+        static List<Feed> allOf(InstrumentReportDecoder report) {
+            return IntStream.range(0, InstrumentReportDecoder.feedsLength())
+                    .filter(place -> report.feeds(place) > 0)
+                    .mapToObj(place -> new Feed(report.feeds(place), (report.freshFeeds() & (1 << place)) != 0))
+                    .toList();
         }
     }
 
@@ -54,7 +65,14 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
             long markPrice,
             long fundingIndex,
             boolean staleIndex,
-            long openInterest) {
+            long openInterest,
+            List<Feed> feeds,
+            int quorum) {
+        /** Without one, a perpetual takes only closing orders. */
+        public boolean hasQuorum() {
+            return feeds.stream().filter(Feed::fresh).count() >= quorum;
+        }
+
         static Instrument of(InstrumentReportDecoder report) {
             return new Instrument(
                     report.instrumentId(),
@@ -89,7 +107,9 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
                     report.markPrice(),
                     report.fundingIndex(),
                     report.staleIndex() == Flag.Yes,
-                    report.openInterest());
+                    report.openInterest(),
+                    Feed.allOf(report),
+                    report.quorum());
         }
     }
 

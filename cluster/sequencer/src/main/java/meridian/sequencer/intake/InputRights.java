@@ -20,6 +20,7 @@ import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.DiskReporter;
 import meridian.stream.ingress.IngressFrames;
@@ -144,7 +145,7 @@ public final class InputRights implements LinkHandler {
                 writer.has(NodeRole.CLEARING) && checkReservation(writer, input);
             case DiskReportDecoder.TEMPLATE_ID ->
                 (writer.has(NodeRole.SEQUENCER) || writer.has(NodeRole.RELAY)) && checkDiskReport(writer, input);
-            case LiquidateDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
+            case LiquidateDecoder.TEMPLATE_ID, RiskAliveDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
             case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);
             default -> writer.isReplica();
         };

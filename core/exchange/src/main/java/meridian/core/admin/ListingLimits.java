@@ -4,6 +4,7 @@ import static meridian.core.admin.Markets.within;
 import static meridian.core.state.Arithmetic.BPS;
 
 import java.math.BigInteger;
+import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentDecoder;
@@ -42,20 +43,30 @@ record ListingLimits(ListInstrumentDecoder listing, Assets assets) {
 
     /** In quote atoms, rounded up. */
     BigInteger atMaxPrice(long quantity) {
-        return BigInteger.valueOf(listing.maxPrice())
-                .multiply(BigInteger.valueOf(quantity))
-                .multiply(BigInteger.valueOf(multiplier()))
-                .add(BigInteger.valueOf(divisor() - 1))
-                .divide(BigInteger.valueOf(divisor()));
+        return Arithmetic.ceilUnbounded(listing.maxPrice(), quantity, multiplier(), divisor());
+    }
+
+    /** @param worth of the largest quantity at the highest price */
+    static boolean allowsLargestOrder(long tick, long lot, long maxPrice, long maxQuantity, BigInteger worth) {
+        return within(maxPrice, tick, MAX_AMOUNT)
+                && maxPrice % tick == 0
+                && within(maxQuantity, lot, MAX_AMOUNT)
+                && worth.compareTo(BigInteger.valueOf(MAX_VALUE)) <= 0;
+    }
+
+    static boolean allowsOpenInterest(long maxOpenInterest, long maxQuantity) {
+        return within(maxOpenInterest, maxQuantity, MAX_OPEN_INTEREST);
     }
 
     private boolean hasSoundTerms() {
         return listing.tickSize() > 0
                 && listing.lotSize() > 0
-                && within(listing.maxPrice(), listing.tickSize(), MAX_AMOUNT)
-                && listing.maxPrice() % listing.tickSize() == 0
-                && within(listing.maxQuantity(), listing.lotSize(), MAX_AMOUNT)
-                && atMaxPrice(listing.maxQuantity()).compareTo(BigInteger.valueOf(MAX_VALUE)) <= 0
+                && allowsLargestOrder(
+                        listing.tickSize(),
+                        listing.lotSize(),
+                        listing.maxPrice(),
+                        listing.maxQuantity(),
+                        atMaxPrice(listing.maxQuantity()))
                 && within(listing.minNotional(), 0, listing.maxNotional())
                 && within(listing.referencePrice(), listing.tickSize(), listing.maxPrice())
                 && within(listing.bandBps(), 1, MAX_BAND_BPS)
@@ -79,7 +90,7 @@ record ListingLimits(ListInstrumentDecoder listing, Assets assets) {
                 && within(listing.impactNotional(), 1, MAX_VALUE)
                 && listing.tierQuantity() > 0
                 && listing.tierQuantity() % listing.lotSize() == 0
-                && within(listing.maxOpenInterest(), listing.maxQuantity(), MAX_OPEN_INTEREST);
+                && allowsOpenInterest(listing.maxOpenInterest(), listing.maxQuantity());
     }
 
     private boolean isSpot() {

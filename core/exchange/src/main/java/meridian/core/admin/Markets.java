@@ -8,6 +8,7 @@ import meridian.core.state.DistrustedBooks;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
+import meridian.core.state.Position;
 import meridian.core.state.State;
 import meridian.core.state.Symbols;
 import meridian.core.state.Venue;
@@ -19,7 +20,9 @@ import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetLimitsDecoder;
 
 /** Operators' requests about assets and instruments. Each returns null if it was carried out. */
 public final class Markets {
@@ -31,6 +34,7 @@ public final class Markets {
     /** What all open interest could be worth at the highest prices. Losses and funding may come to several times that. */
     private static final BigInteger BUDGET = BigInteger.valueOf(500_000_000_000_000_000L);
 
+    private final State state;
     private final Venue venue;
     private final Assets assets;
     private final Instruments instruments;
@@ -39,6 +43,7 @@ public final class Markets {
     private final Feed feed;
 
     public Markets(State state, Feed feed) {
+        this.state = state;
         this.venue = state.venue;
         this.assets = state.assets;
         this.instruments = state.instruments;
@@ -78,11 +83,17 @@ public final class Markets {
             return RejectReason.InvalidField;
         }
         boolean perpetual = listing.kind() == InstrumentKind.Perpetual;
+        FeedDeclaration feeds = FeedDeclaration.of(listing, state.sessions);
+        refusal = feeds.check(state.sessions, perpetual);
+        if (refusal != null) {
+            return refusal;
+        }
         if (perpetual && !fitsBudget(limits.atMaxPrice(listing.maxOpenInterest()))
                 || !footprint.addInstrument(perpetual)) {
             return RejectReason.VenueFull;
         }
         Instrument listed = instruments.list(listing, limits.multiplier(), limits.divisor(), limits.baseAtoms(), venue);
+        feeds.applyTo(listed.id(), state.feedPrices);
         distrusted.onChange(listed);
         feed.updated(listed);
         return null;
@@ -107,6 +118,72 @@ public final class Markets {
         distrusted.onChange(instrument);
         feed.updated(instrument);
         return null;
+    }
+
+    public RejectReason onSetFeeds(SetFeedsDecoder request) {
+        Instrument instrument = instruments.find(request.instrumentId());
+        FeedDeclaration feeds = FeedDeclaration.of(request);
+        RejectReason refusal = checkStillListed(instrument);
+        if (refusal == null) {
+            refusal = feeds.check(state.sessions, instrument.isPerpetual());
+        }
+        if (refusal == null) {
+            feeds.applyTo(instrument.id(), state.feedPrices);
+        }
+        return refusal;
+    }
+
+    /** The book must come out as one that could have been listed with these limits, so that every amount stays inside 64 bits. */
+    public RejectReason onSetLimits(SetLimitsDecoder request) {
+        Instrument book = instruments.find(request.instrumentId());
+        RejectReason refusal = checkStillListed(book);
+        if (refusal != null) {
+            return refusal;
+        }
+        long price = request.maxPrice() == 0 ? book.maxPrice() : request.maxPrice();
+        long quantity = request.maxQuantity() == 0 ? book.maxQuantity() : request.maxQuantity();
+        long openInterest = request.maxOpenInterest() == 0 ? book.maxOpenInterest() : request.maxOpenInterest();
+        if (price < book.maxPrice()
+                || !ListingLimits.allowsLargestOrder(
+                        book.tickSize(), book.lotSize(), price, quantity, book.upUnbounded(price, quantity))) {
+            return RejectReason.InvalidField;
+        }
+        refusal = book.isPerpetual() ? checkPerpetualLimits(book, price, quantity, openInterest) : null;
+        if (refusal == null) {
+            book.setLimits(price, quantity, openInterest);
+        }
+        return refusal;
+    }
+
+    private RejectReason checkPerpetualLimits(Instrument book, long maxPrice, long maxQuantity, long maxOpenInterest) {
+        if (!ListingLimits.allowsOpenInterest(maxOpenInterest, maxQuantity)) {
+            return RejectReason.InvalidField;
+        }
+        if (maxOpenInterest < book.openInterest()) {
+            return RejectReason.OpenInterestLimit;
+        }
+        if (maxQuantity < book.maxQuantity() && largestExposure(book) > maxQuantity) {
+            return RejectReason.PositionLimit;
+        }
+        BigInteger before = book.upUnbounded(book.maxPrice(), book.maxOpenInterest());
+        return fitsBudget(book.upUnbounded(maxPrice, maxOpenInterest).subtract(before)) ? null : RejectReason.VenueFull;
+    }
+
+    /** It visits every account. */
+    private long largestExposure(Instrument perpetual) {
+        Position position = new Position(state.positions);
+        return IntStream.rangeClosed(1, state.accounts.places.count())
+                .mapToLong(place -> position.find(state.accounts.places.accountAt(place), perpetual.id())
+                        .exposure())
+                .max()
+                .orElse(0);
+    }
+
+    private static RejectReason checkStillListed(Instrument instrument) {
+        if (instrument == null) {
+            return RejectReason.UnknownInstrument;
+        }
+        return instrument.status() == InstrumentStatus.Delisted ? RejectReason.InstrumentNotOpen : null;
     }
 
     private RejectReason checkNames(ListInstrumentDecoder listing) {

@@ -4,7 +4,6 @@ import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
-import meridian.core.state.FeedPrices;
 import meridian.core.state.Footprint;
 import meridian.core.state.Listeners;
 import meridian.core.state.Logins;
@@ -40,7 +39,6 @@ public final class Members {
     private final Sessions sessions;
     private final Logins logins;
     private final Footprint footprint;
-    private final FeedPrices feedPrices;
     private final Account account;
     private final Session session;
     private final ClearingFirms firms;
@@ -55,7 +53,6 @@ public final class Members {
         this.sessions = state.sessions;
         this.logins = state.logins;
         this.footprint = state.footprint;
-        this.feedPrices = state.feedPrices;
         this.account = new Account(accounts);
         this.session = new Session(sessions);
         this.firms = firms;
@@ -189,9 +186,6 @@ public final class Members {
             session.setLocked(true);
             cancels.ofSession(session, CancelReason.SessionDisabled);
             logOut();
-            if (session.kind() == SessionKind.PriceFeed) {
-                feedPrices.forget(session.id(), sessions.firstEnabledFeeds(FeedPrices.PLACES));
-            }
         }
         return null;
     }

@@ -1,5 +1,7 @@
 package meridian.core.state;
 
+import java.math.BigInteger;
+
 /** Products that are divided before they are rounded, and may pass 64 bits on the way. Every divisor is positive. */
 public final class Arithmetic {
     public static final long BPS = 10_000;
@@ -24,6 +26,15 @@ public final class Arithmetic {
 
     public static long ceil(long a, long b, long divisor) {
         return Math.negateExact(floor(-a, b, divisor));
+    }
+
+    /** It allocates, so it is only for an operator's request. No factor is negative. */
+    public static BigInteger ceilUnbounded(long a, long b, long c, long divisor) {
+        return BigInteger.valueOf(a)
+                .multiply(BigInteger.valueOf(b))
+                .multiply(BigInteger.valueOf(c))
+                .add(BigInteger.valueOf(divisor - 1))
+                .divide(BigInteger.valueOf(divisor));
     }
 
     public static long clamp(long value, long limit) {

@@ -2,6 +2,7 @@ package meridian.core.state;
 
 import static meridian.core.state.Instruments.*;
 
+import java.math.BigInteger;
 import meridian.core.rules.RuleVersions;
 import meridian.core.rules.Rules;
 import meridian.core.store.Cursor;
@@ -107,6 +108,18 @@ public final class Instrument extends Cursor {
 
     public long maxOpenInterest() {
         return get(MAX_OPEN_INTEREST);
+    }
+
+    public void setLimits(long maxPrice, long maxQuantity, long maxOpenInterest) {
+        set(MAX_PRICE, maxPrice);
+        set(MAX_QUANTITY, maxQuantity);
+        set(MAX_OPEN_INTEREST, maxOpenInterest);
+        setReferencePrice(referencePrice()); // The old ceiling may have cut the band short.
+    }
+
+    /** As {@link #up}, for amounts that no limit has yet kept inside 64 bits. */
+    public BigInteger upUnbounded(long price, long quantity) {
+        return Arithmetic.ceilUnbounded(price, quantity, get(MULTIPLIER), get(DIVISOR));
     }
 
     /** What a quantity is worth at a price, in quote atoms, rounded down. */
@@ -220,6 +233,15 @@ public final class Instrument extends Cursor {
 
     public void setSuspectPrice(long price) {
         set(SUSPECT_PRICE, price);
+    }
+
+    /** Whether a quorum of its feeds has fresh prices. A book with no feeds needs none. */
+    public boolean hasQuorum(long nowNanos) {
+        return nowNanos <= get(QUORUM_UNTIL);
+    }
+
+    void setQuorumUntilNanos(long nanos) {
+        set(QUORUM_UNTIL, nanos);
     }
 
     /** Spot trading needs no index. */

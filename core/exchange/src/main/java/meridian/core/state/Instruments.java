@@ -17,7 +17,7 @@ public final class Instruments extends DenseTable {
     static final int WIDTH = 32;
     static final Layout LAYOUT = new Layout("instrument", WIDTH);
 
-    // The listing, which never changes.
+    // The listing, of which only the highest price, quantity and open interest can change.
     static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
     static final Column TICK_SIZE = LAYOUT.unsigned("tickSize", Layout.AMOUNT_BITS);
     static final Column LOT_SIZE = LAYOUT.unsigned("lotSize", Layout.AMOUNT_BITS);
@@ -62,6 +62,7 @@ public final class Instruments extends DenseTable {
     static final Column BEST_BID = LAYOUT.derived("bestBid", Layout.AMOUNT_BITS);
     static final Column BEST_ASK = LAYOUT.derived("bestAsk", Layout.AMOUNT_BITS);
     static final Column DRIFT = LAYOUT.derived("drift", Long.SIZE);
+    static final Column QUORUM_UNTIL = LAYOUT.derived("quorumUntilNanos", Long.SIZE);
     static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);
 
     final Pricing pricing;
@@ -153,6 +154,7 @@ public final class Instruments extends DenseTable {
         Instrument instrument = new Instrument(this, id);
         instrument.setRules(instrument.rules());
         instrument.setReferencePrice(instrument.referencePrice());
+        instrument.setQuorumUntilNanos(Long.MAX_VALUE);
         byId[id] = instrument;
     }
 }

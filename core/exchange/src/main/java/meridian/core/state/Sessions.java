@@ -17,11 +17,14 @@ public final class Sessions extends DenseTable {
     }
 
     /** It may look at every session, so it is only for an operator's request. */
-    public int[] firstEnabledFeeds(int most) {
+    public int[] enabledFeeds() {
         return IntStream.rangeClosed(1, highestRow())
-                .filter(id -> asked.find(id) && asked.kind() == SessionKind.PriceFeed && !asked.isDisabled())
-                .limit(most)
+                .filter(id -> isFeed(id) && !asked.isDisabled())
                 .toArray();
+    }
+
+    public boolean isFeed(int id) {
+        return asked.find(id) && asked.kind() == SessionKind.PriceFeed;
     }
 
     public boolean isClearing(int id) {

@@ -16,7 +16,7 @@ import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 
-/** Takes the outside world's prices, and follows them only as far as two feeds have gone. A feed that is alone confirms its own jumps. */
+/** Takes the outside world's prices, and follows them only as far as a quorum of a book's declared feeds has gone. */
 public final class IndexPrices {
     /** Marks stand still beyond this debt, so that no run of bankruptcies can take an amount past 64 bits. */
     private static final long MOST_DEBT = 100_000_000_000_000_000L;
@@ -24,8 +24,6 @@ public final class IndexPrices {
     private static final long OLDEST_PRICE_NANOS = 5_000_000_000L;
     /** Senders only estimate venue time, so prices that are in order may not look it. */
     private static final long DISORDER_NANOS = 1_000_000_000L;
-    /** Venue time moves on by this much for an outage that it could not measure, so such a gap may stand for any. */
-    private static final long UNMEASURED_OUTAGE_NANOS = 60_000_000_000L;
 
     private final DistrustedBooks distrusted;
     private final Venue venue;
@@ -33,7 +31,6 @@ public final class IndexPrices {
     private final Instruments instruments;
     private final Pricing pricing;
     private final FeedPrices feedPrices;
-    private final Opinions opinions;
     private final MarkPrices marks;
     private final Feed feed;
 
@@ -44,18 +41,8 @@ public final class IndexPrices {
         this.instruments = state.instruments;
         this.pricing = state.pricing;
         this.feedPrices = state.feedPrices;
-        this.opinions = new Opinions(feedPrices);
         this.marks = marks;
         this.feed = feed;
-    }
-
-    public void onTimePassed(long nanos) {
-        if (nanos > FeedPrices.STANDSTILL_NANOS) {
-            feedPrices.onStandstill();
-        }
-        if (nanos >= UNMEASURED_OUTAGE_NANOS) {
-            onTimelineStarted();
-        }
     }
 
     public void onTimelineStarted() {
@@ -77,78 +64,68 @@ public final class IndexPrices {
         if (instrument.isPerpetual() && assets.overdrawn(Assets.MARGIN_ASSET) - venue.insuranceFund() > MOST_DEBT) {
             return RejectReason.VenueShortfall;
         }
+        return hear(instrument, sender, price, request.observedAt());
+    }
+
+    private RejectReason hear(Instrument instrument, Session sender, long price, long observedAt) {
         long nowNanos = venue.nowNanos();
-        boolean vouched = request.observedAt() == 0 && sender.kind() == SessionKind.Operator;
-        long observedNanos = vouched ? nowNanos : request.observedAt();
-        pricing.check(instrument.id());
-        boolean fromFeed = sender.kind() == SessionKind.PriceFeed;
-        if (observedNanos > nowNanos + OLDEST_PRICE_NANOS) {
-            onPriceFromTheFuture(instrument, sender, fromFeed);
-            return RejectReason.StaleIndex;
+        int id = pricing.check(instrument.id());
+        int quorum = feedPrices.quorum(id);
+        int place = feedPrices.placeOf(id, sender.id());
+        boolean byHand = sender.kind() == SessionKind.Operator;
+        if (byHand && quorum > 0 && instrument.hasQuorum(nowNanos)) {
+            return RejectReason.QuorumAlive;
         }
-        if (observedNanos < nowNanos - OLDEST_PRICE_NANOS) {
+        if (!byHand && place == FeedPrices.NO_PLACE) {
+            return RejectReason.UndeclaredFeed;
+        }
+        long observedNanos = byHand && observedAt == 0 ? nowNanos : observedAt;
+        if (observedNanos < nowNanos - OLDEST_PRICE_NANOS || observedNanos > nowNanos + OLDEST_PRICE_NANOS) {
             return RejectReason.StaleIndex;
         }
         observedNanos = Math.min(observedNanos, nowNanos);
-        if (fromFeed) {
-            feedPrices.note(instrument.id(), sender.id(), price, observedNanos, nowNanos);
+        if (!byHand) {
+            feedPrices.note(id, place, price, observedNanos, nowNanos);
         }
-        return !fromFeed || feedPrices.isAlone(instrument.id(), sender.id())
-                ? judgeAlone(instrument, price, observedNanos)
-                : weigh(instrument, price, observedNanos, opinions.gather(instrument, sender.id(), nowNanos));
+        if (byHand || quorum == 1) {
+            return judgeAlone(instrument, price, observedNanos);
+        }
+        if (instrument.hasQuorum(nowNanos)) {
+            return vote(instrument, price, observedNanos);
+        }
+        if (follows(instrument, price, instrument.indexPrice())) {
+            return null;
+        }
+        suspect(instrument, price, observedNanos); // It may be right, so no collateral may leave at the old price.
+        return alert(instrument);
     }
 
-    /** The sender has counted time that the venue has not, so its earlier prices were older than they looked. */
-    private void onPriceFromTheFuture(Instrument instrument, Session sender, boolean fromFeed) {
-        feedPrices.discredit(instrument.id(), sender.id());
-        if (!fromFeed
-                || opinions.gather(instrument, sender.id(), venue.nowNanos()).count() == 0) {
-            expire(instrument);
-        }
-    }
+    /** Every quorum has a sound feed, so the index goes only where a sound feed has gone, and is no newer than that feed's price. */
+    private RejectReason vote(Instrument instrument, long price, long observedNanos) {
+        int id = instrument.id();
+        int fresh = feedPrices.fresh(id, venue.nowNanos());
+        long lower = feedPrices.lowerBound(id, fresh);
+        long upper = feedPrices.upperBound(id, fresh);
+        long before = instrument.indexPrice();
+        long index = middle(before, lower, upper);
+        long step = step(instrument, index);
 
-    /** Of any two feeds one is sound, so the index goes only where a sound feed has gone, and is no newer than that feed's word. */
-    private RejectReason weigh(Instrument instrument, long price, long observedNanos, Opinions others) {
-        long index = instrument.indexPrice();
-        for (int other = 0; other < others.count(); other++) {
-            index = middle(index, price, others.price(other));
-        }
-        int direction = Long.signum(index - instrument.indexPrice());
-        int following = 0;
-        long borneOutNanos = 0;
-        for (int other = 0; other < others.count(); other++) {
-            boolean follows = follows(instrument, others.price(other), index);
-            following += follows ? 1 : 0;
-            if (follows || Long.signum(others.price(other) - index) == direction) {
-                borneOutNanos = Math.max(borneOutNanos, others.observedNanos(other));
-            }
-        }
-        boolean priceFollows = follows(instrument, price, index);
-        boolean set = direction != 0 || priceFollows && following > 0;
-        if (priceFollows && others.count() == 0) {
-            // Only an operator can say that the others are gone, so one must be called.
-            return instrument.isPerpetual() && !instrument.hasLiveIndex(venue.nowNanos()) ? alert(instrument) : null;
-        }
-        if (!set && following == 2 && venue.nowNanos() - others.lastArrivedNanos() <= FeedPrices.PERIOD_NANOS) {
-            // Outvoted. Were it to become suspect, it could stop the liquidations that it would help.
+        int following = fresh & feedPrices.pricedBetween(id, index - step, index + step);
+        boolean agreed = Integer.bitCount(following) >= feedPrices.quorum(id);
+        long furtherBound = index - lower > upper - index ? lower : upper;
+        suspect(instrument, agreed ? 0 : furtherBound, observedNanos);
+        if (index == before && !(agreed && follows(instrument, price, index))) {
             return alert(instrument);
         }
-        long suspect;
-        if (set && following + (priceFollows ? 1 : 0) >= 2) {
-            suspect = 0;
-        } else if (others.count() == 2 && following < 2) {
-            suspect = middle(price, others.price(0), others.price(1));
-        } else {
-            suspect = priceFollows ? others.price(0) : price;
-        }
-        suspect(instrument, suspect, observedNanos);
-        if (!set) {
-            return alert(instrument);
-        }
-        setIndex(instrument, index, Math.max(instrument.indexObservedNanos(), Math.min(observedNanos, borneOutNanos)));
+        int supporting = fresh
+                & feedPrices.pricedBetween(
+                        id, index < before ? 0 : index - step, index > before ? Long.MAX_VALUE : index + step);
+        setIndex(
+                instrument, index, Math.max(instrument.indexObservedNanos(), feedPrices.observedNanos(id, supporting)));
         return null;
     }
 
+    /** Nobody can check an operator or a lone feed, so each must at least confirm its own jumps. */
     private RejectReason judgeAlone(Instrument instrument, long price, long observedNanos) {
         if (observedNanos < pricing.newestObservationNanos(instrument.id()) - DISORDER_NANOS) {
             return RejectReason.StaleIndex;
@@ -178,7 +155,7 @@ public final class IndexPrices {
     private void expire(Instrument instrument) {
         instrument.setIndexPrice(instrument.indexPrice(), 0);
         pricing.setSuspectObservedNanos(pricing.check(instrument.id()), 0);
-        feedPrices.discreditAll(instrument.id());
+        feedPrices.forgetPrices(instrument.id());
         distrusted.onChange(instrument);
     }
 
@@ -203,8 +180,11 @@ public final class IndexPrices {
     }
 
     private boolean follows(Instrument instrument, long price, long from) {
-        long step = Math.max(instrument.tickSize(), Arithmetic.bps(from, pricing.indexStepBps(instrument.id())));
-        return Math.abs(price - from) <= step;
+        return Math.abs(price - from) <= step(instrument, from);
+    }
+
+    private long step(Instrument instrument, long from) {
+        return Math.max(instrument.tickSize(), Arithmetic.bps(from, pricing.indexStepBps(instrument.id())));
     }
 
     private void setIndex(Instrument instrument, long index, long observedNanos) {

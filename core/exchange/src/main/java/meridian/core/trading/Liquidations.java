@@ -27,6 +27,9 @@ public final class Liquidations {
     /** What an execution, a liquidation or a turn counts for. */
     private static final int WORK_OF_STEP = 10;
 
+    /** Of a roll call that the core makes by itself. */
+    private static final int IDS_PER_TICK = 20_000;
+
     /** Or an accomplice could keep an account's orders open for ever, by filling a lot before each record. */
     private static final int RECORDS_PER_CANCEL = 8;
 
@@ -85,14 +88,31 @@ public final class Liquidations {
         }
     }
 
-    /** It waits for a quarter of maintenance, so that a replica that is not behind can come first, with its ranking. */
     private void onRollCall(LiquidateDecoder call) {
-        RollCallQueue queue = state.rollCallQueue;
         for (int index = 0; index < LiquidateDecoder.counterpartiesLength(); index++) {
-            if (account.find(call.counterparties(index)) && isBelowMaintenanceOver(4)) {
-                queue.add(account.id());
-            }
+            queueIfInDistress(call.counterparties(index));
         }
+        giveTurns();
+    }
+
+    /** No risk replica can name an account that it has not seen opened, and there may be none at all. */
+    private void callRollUnasked() {
+        int called = state.riskWatch.advanceRollCall(IDS_PER_TICK, state.accounts.highestRow());
+        for (int id = called + 1; id <= Math.min(called + IDS_PER_TICK, state.accounts.highestRow()); id++) {
+            queueIfInDistress(id);
+        }
+        giveTurns();
+    }
+
+    /** It waits for a quarter of maintenance, so that a replica that is not behind can come first, with its ranking. */
+    private void queueIfInDistress(int id) {
+        if (account.find(id) && isBelowMaintenanceOver(4)) {
+            state.rollCallQueue.add(id);
+        }
+    }
+
+    private void giveTurns() {
+        RollCallQueue queue = state.rollCallQueue;
         mostWork = work() + MOST_WORK_OF_ROLL_CALL;
         for (; !queue.isEmpty() && work() < mostWork; mostWork -= WORK_OF_STEP) {
             account.moveTo(queue.removeFirst());
@@ -172,6 +192,9 @@ public final class Liquidations {
     }
 
     void onTick() {
+        if (!state.riskWatch.isCurrent()) {
+            callRollUnasked();
+        }
         state.positions.holders.forgetUnused(state.venue.nowNanos());
     }
 

@@ -9,6 +9,7 @@ import meridian.core.state.Books;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
+import meridian.core.state.RiskWatch;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Storage;
@@ -27,6 +28,7 @@ final class Risk {
     private final Books books;
     private final Storage storage;
     private final Margin margin;
+    private final RiskWatch riskWatch;
     private final AccountSet changed;
 
     Risk(State state, Margin margin) {
@@ -34,6 +36,7 @@ final class Risk {
         this.books = state.books;
         this.storage = state.storage;
         this.margin = margin;
+        this.riskWatch = state.riskWatch;
         this.changed = state.changed;
     }
 
@@ -115,6 +118,12 @@ final class Risk {
         Instrument perpetual = ticket.instrument();
         if (!perpetual.trustsIndex(venue.nowNanos()) || margin.isUnpriced(ticket.account.id())) {
             return RejectReason.StaleIndex;
+        }
+        if (!perpetual.hasQuorum(venue.nowNanos())) {
+            return RejectReason.NoPriceQuorum;
+        }
+        if (!riskWatch.isCurrent()) {
+            return RejectReason.NoRiskReplica;
         }
         long exposure = ticket.position.exposure(side) + quantity;
         if (exposure > perpetual.maxQuantity()) {

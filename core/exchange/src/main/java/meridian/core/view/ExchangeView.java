@@ -10,6 +10,7 @@ import meridian.core.state.Accounts;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.ClearingSession;
+import meridian.core.state.FeedPrices;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Logins;
@@ -263,7 +264,26 @@ public abstract class ExchangeView {
                 instrument.fundingIndex(),
                 !instrument.trustsIndex(state.venue.checked().lastTimeNanos()),
                 instrument.openInterest(),
-                state.pricing.suspectPrices(id));
+                state.pricing.suspectPrices(id),
+                feeds(id),
+                state.feedPrices.quorum(id));
+    }
+
+    private List<FeedView> feeds(int instrumentId) {
+        int fresh = state.feedPrices.fresh(instrumentId, state.venue.lastTimeNanos());
+        List<FeedView> feeds = new ArrayList<>();
+        for (int place = 0; place < FeedPrices.PLACES; place++) {
+            int feed = state.feedPrices.session(instrumentId, place);
+            if (feed != 0) {
+                feeds.add(new FeedView(feed, (fresh & (1 << place)) != 0));
+            }
+        }
+        return feeds;
+    }
+
+    /** Whether a risk replica has looked at a recent state. If none has, perpetuals take only closing orders. */
+    public final boolean riskIsCurrent() {
+        return state.riskWatch.isCurrent();
     }
 
     /** 0 unless the instrument is a perpetual. */

@@ -1,5 +1,6 @@
 package meridian.core.view;
 
+import java.util.List;
 import meridian.protocol.sbe.InstrumentStatus;
 
 /**
@@ -17,4 +18,6 @@ public record InstrumentView(
         long fundingIndex,
         boolean staleIndex,
         long openInterest,
-        long suspectPrices) {}
+        long suspectPrices,
+        List<FeedView> feeds,
+        int quorum) {}

@@ -66,7 +66,7 @@ public final class Input {
         return true;
     }
 
-    /** Makes a message's last field, of a later schema, read as 0 unless the block holds all of it. */
+    /** Makes the fields that a later schema added read as 0, unless the block holds all of them. */
     public void zeroIfAbsent(int blockOffset, int fullLength) {
         if (!holds(fullLength)) {
             Arrays.fill(bytes, BLOCK + blockOffset, BLOCK + fullLength, (byte) 0);

@@ -2,6 +2,7 @@ package meridian.core.theft;
 
 import static meridian.core.theft.Exact.BPS;
 
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 
@@ -76,6 +77,7 @@ record Listing(
                 .indexStepBps((short) (perpetual ? rates.maintenanceBps() / 2 : rates.bandBps()))
                 .tierQuantity(tierQuantity)
                 .maxOpenInterest(maxOpenInterest())
+                .allowFewerFeeds(Flag.Yes)
                 .impactNotional(impactNotional);
     }
 

@@ -77,8 +77,10 @@ final class Siege {
         for (int feed = FEED; feed <= THIEVES_FEED; feed++) {
             send.openSession(feed, SessionKind.PriceFeed, 0);
         }
-        for (int book = 1; threeFeeds && book <= books; book++) {
-            for (int feed = FEED; feed <= THIEVES_FEED; feed++) {
+        int[] feeds = threeFeeds ? new int[] {FEED, SECOND_FEED, THIEVES_FEED} : new int[] {FEED};
+        for (int book = 1; book <= books; book++) {
+            send.setFeeds(book, feeds);
+            for (int feed : feeds) {
                 send.index(feed, book, MARK, send.nowNanos());
             }
         }

@@ -5,6 +5,7 @@ import meridian.core.state.Transfers;
 import meridian.core.view.AccountView;
 import meridian.core.view.AssetView;
 import meridian.core.view.BalanceView;
+import meridian.core.view.FeedView;
 import meridian.core.view.InstrumentView;
 import meridian.core.view.Listing;
 import meridian.core.view.NodeView;
@@ -134,7 +135,7 @@ record Reports(Core core, Packets answer) {
 
     private void instrument(InstrumentView instrument) {
         Listing listing = instrument.listing();
-        answer.add(new InstrumentReportEncoder())
+        InstrumentReportEncoder report = answer.add(new InstrumentReportEncoder())
                 .instrumentId((short) listing.instrumentId())
                 .kind(listing.kind())
                 .symbol(listing.symbol())
@@ -167,7 +168,16 @@ record Reports(Core core, Packets answer) {
                 .tierQuantity(listing.tierQuantity())
                 .maxOpenInterest(listing.maxOpenInterest())
                 .impactNotional(listing.impactNotional())
-                .openInterest(instrument.openInterest());
+                .openInterest(instrument.openInterest())
+                .quorum((short) instrument.quorum());
+        int fresh = 0;
+        for (int place = 0; place < InstrumentReportEncoder.feedsLength(); place++) {
+            FeedView feed =
+                    place < instrument.feeds().size() ? instrument.feeds().get(place) : new FeedView(0, false);
+            report.feeds(place, feed.sessionId());
+            fresh |= feed.fresh() ? 1 << place : 0;
+        }
+        report.freshFeeds((short) fresh);
     }
 
     private static Flag flag(boolean value) {

@@ -21,6 +21,7 @@ import meridian.harness.workload.Workload;
 import meridian.operator.OperatorException;
 import meridian.protocol.Credential;
 import meridian.reference.check.ShedReasons;
+import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
 import org.agrona.DirectBuffer;
 
@@ -53,6 +54,7 @@ final class Traffic {
     private final InProcessVenue venue;
     private final IndexPrices index;
     private final List<Liquidator> liquidators;
+    private final Heartbeat heartbeat;
     private final SplittableRandom random;
     private long startNanos = Long.MAX_VALUE;
     private long nextStepNanos;
@@ -71,6 +73,7 @@ final class Traffic {
         liquidators = Stream.generate(() -> new Liquidator(venue, venue.nowNanos()))
                 .limit(RISK_REPLICAS)
                 .toList();
+        heartbeat = new Heartbeat(venue, venue.nowNanos());
         random = new SplittableRandom(workload.seed());
         nextStepNanos = venue.nowNanos();
     }
@@ -189,6 +192,7 @@ final class Traffic {
         if (nanos % BEAT_NANOS == 0) {
             index.publishNext(timeline.priceFactor(intoPhases));
         }
+        heartbeat.poll(nanos);
         liquidators.forEach(liquidator -> liquidator.poll(nanos));
         if (intoPhases >= 0) {
             reconnectsOwed += timeline.phase(timeline.phaseAt(intoPhases)).reconnectsPerS() * STEP_NANOS / 1e9;

@@ -1,6 +1,7 @@
 package meridian.harness.traffic;
 
 import meridian.harness.workload.Workload;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 
@@ -59,6 +60,7 @@ final class Listings {
                 .indexStepBps((short) 1_000)
                 .tierQuantity(TIER_LOTS * Market.LOT)
                 .maxOpenInterest(maxOpenInterest)
+                .allowFewerFeeds(Flag.Yes)
                 .impactNotional(market.mid(instrumentId, 1) * IMPACT_LOTS * Market.LOT);
     }
 }

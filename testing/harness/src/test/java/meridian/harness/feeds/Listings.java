@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 
@@ -36,6 +37,7 @@ final class Listings {
                 .indexStepBps((short) 250)
                 .tierQuantity(100_000_000)
                 .maxOpenInterest(1_000_000_000)
+                .allowFewerFeeds(Flag.Yes)
                 .impactNotional(100 * MID);
     }
 }

@@ -16,7 +16,9 @@ import meridian.platform.NodeConfig;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
@@ -197,7 +199,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     }
 
     private void submit(DirectBuffer message) {
-        submitted++;
+        submitted += Envelope.templateId(message, 0) == RiskAliveDecoder.TEMPLATE_ID ? 0 : 1;
         nextStep.add(() -> venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity()));
     }
 }

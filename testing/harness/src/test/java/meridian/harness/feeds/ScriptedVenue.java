@@ -45,6 +45,7 @@ import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -90,6 +91,7 @@ final class ScriptedVenue implements Clock, Network {
     private final AccessWarnings accessWarnings = new AccessWarnings(core, this::record);
     private long nowNanos;
     private long sequencedAtNanos;
+    private long riskAliveNanos;
     private long epochAtZeroNanos;
 
     ScriptedVenue(int instruments) {
@@ -205,7 +207,12 @@ final class ScriptedVenue implements Clock, Network {
                         .reference(id));
     }
 
+    /** Most tests have no risk replica, so this speaks for one. */
     void place(int trader, int instrumentId, Side side, long price, long quantity) {
+        if (epochNanos() - riskAliveNanos > 10 * TICK_NANOS) {
+            riskAliveNanos = epochNanos();
+            submit(RecordKind.SERVICE, 1, blank(new RiskAliveEncoder()).seenTime(epochNanos()));
+        }
         request(
                 trader,
                 blank(new NewOrderEncoder())

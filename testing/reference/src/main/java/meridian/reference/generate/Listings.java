@@ -8,6 +8,8 @@ import java.util.List;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.SetFeedsEncoder;
+import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.reference.generate.World.Market;
 
 /** Assets, and markets of every shape that the limits allow. */
@@ -67,18 +69,27 @@ final class Listings {
             }
         }
         chooseTerms(market);
-        if (list(market)) {
+        if (listWithFeeds(market)) {
             world.markets.add(market);
         }
     }
 
-    /** Returns whether it was listed. Traders leave it alone unless it is added to the world's markets. */
+    /** Returns whether it was listed. It is priced by hand, and traders leave it alone unless it is added to the world's markets. */
     boolean list(Market market) {
+        boolean listed = listWithFeeds(market);
+        if (listed) {
+            setFeeds(market, List.of(), 0, true);
+        }
+        return listed;
+    }
+
+    private boolean listWithFeeds(Market market) {
         market.indexStepBps = dice.oneOf(1, 100, 500, 2_000, 10_000);
         market.id = dice.oneIn(20) ? 1_023 : dice.between(1, 1_023);
         int places = decimals[market.quoteAssetId] - market.exponent;
         int base = market.perpetual ? places : decimals[market.baseAssetId];
         int quantityDecimals = Math.min(places, dice.between(Math.max(0, base - 6), base));
+        boolean oneFeed = dice.oneIn(3);
         boolean listed = tape.request(
                 OPERATOR,
                 tape.start(new ListInstrumentEncoder())
@@ -108,11 +119,62 @@ final class Listings {
                         .tierQuantity(dice.spoil(market.tierQuantity))
                         .maxOpenInterest(dice.spoil(market.maxOpenInterest))
                         .impactNotional(dice.spoil(market.impactNotional))
-                        .observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos));
+                        .observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos)
+                        .feeds(dice.between(0, 6), dice.spoilInt(oneFeed ? World.PRICE_FEED : 0))
+                        .quorum(dice.spoilShort(0))
+                        .allowFewerFeeds(dice.flag(oneFeed)));
         if (listed) {
             world.marketsById.put(market.id, market);
+            market.priceSources = World.FEEDS.subList(0, oneFeed ? 1 : 2);
         }
         return listed;
+    }
+
+    void changeFeeds(Market market) {
+        int count = dice.oneOf(0, 1, 2, 3, 3, 3);
+        int first = dice.between(0, World.FEEDS.size() - count);
+        setFeeds(
+                market,
+                World.FEEDS.subList(first, first + count),
+                dice.oneIn(3) ? dice.between(1, 4) : 0,
+                !dice.oneIn(4));
+    }
+
+    /** Higher prices for the same quantities, or for lower ones, which the positions may be beyond. */
+    void changeLimits(Market market) {
+        long price = market.maxPrice * dice.oneOf(1, 1, 2, 10) + market.tick * dice.between(-1, 1);
+        long quantity = dice.oneIn(4) ? dice.scaleUpTo(market.maxQuantity) : market.maxQuantity;
+        long openInterest = dice.oneIn(2) ? market.maxOpenInterest : quantity * dice.oneOf(1, 1, 2, 6);
+        boolean changed = setLimits(market, price, quantity, dice.oneIn(4) ? 0 : openInterest);
+        // Lower limits would hold back the rest of the sequence, so they go again if they can.
+        if (changed && !setLimits(market, 0, market.maxQuantity, market.maxOpenInterest)) {
+            market.maxQuantity = Math.max(market.lot, quantity);
+        }
+        market.maxPrice = changed ? Math.min(LARGEST_TERM, price) : market.maxPrice;
+    }
+
+    private boolean setLimits(Market market, long price, long quantity, long openInterest) {
+        return tape.request(
+                OPERATOR,
+                tape.start(new SetLimitsEncoder())
+                        .instrumentId(dice.spoilShort(market.id))
+                        .maxPrice(dice.spoil(price))
+                        .maxQuantity(dice.spoil(quantity))
+                        .maxOpenInterest(dice.spoil(openInterest)));
+    }
+
+    private void setFeeds(Market market, List<Integer> feeds, int quorum, boolean allowFewer) {
+        SetFeedsEncoder request = tape.start(new SetFeedsEncoder())
+                .instrumentId(dice.spoilShort(market.id))
+                .quorum(dice.spoilShort(quorum))
+                .allowFewerFeeds(dice.flag(allowFewer));
+        int place = dice.between(0, SetFeedsEncoder.feedsLength() - feeds.size());
+        for (int feed : feeds) {
+            request.feeds(place++, dice.spoilInt(feed));
+        }
+        if (tape.request(OPERATOR, request)) {
+            market.priceSources = feeds.isEmpty() ? List.of(OPERATOR) : feeds;
+        }
     }
 
     private String symbol(String proper) {

@@ -1,6 +1,5 @@
 package meridian.reference.generate;
 
-import java.util.function.IntConsumer;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.DiskLevel;
@@ -10,6 +9,7 @@ import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.protocol.sbe.TimelineCause;
@@ -18,7 +18,7 @@ import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Owner;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** What the venue's own nodes, its price feed and its rule switches put into the sequence. */
+/** What the venue's own nodes, its price feeds and its rule switches put into the sequence. */
 final class Nodes {
     private final Dice dice;
     private final World world;
@@ -126,6 +126,7 @@ final class Nodes {
         }
         tape.nowNanos += dice.between(0, 1) * Tape.MILLISECOND;
         activate(2, true);
+        riskAlive();
     }
 
     /** One message, which is suspect if it goes far. Now and then it is a wild one. */
@@ -188,46 +189,37 @@ final class Nodes {
         market.mid = Math.max(market.tick, Math.min(market.maxPrice, price / market.tick * market.tick));
     }
 
-    /** Three feeds and the operator differ by up to a few steps, or wildly, until the other two fall silent and the operator says so. */
-    void quarrel(Market market, IntConsumer disableForAMoment) {
-        for (int count = 0; count < 12; count++) {
+    /** Three feeds and the operator differ by up to a few steps, or wildly. Their pauses are at the edge of what is fresh. */
+    void quarrel(Market market) {
+        for (int count = 0; count < 16; count++) {
             int sender = dice.oneOf(World.OPERATOR, World.PRICE_FEED, World.SECOND_FEED, World.THIRD_FEED);
             long off = dice.oneIn(3) ? 0 : dice.scaleUpTo(market.mid / dice.oneOf(2, 20) + 1);
             index(sender, market, market.mid + dice.oneOf(-1, 1) * off);
+            tape.nowNanos += dice.oneIn(6) ? dice.oneOf(1, 3_000, 6_000) * Tape.MILLISECOND : 0;
         }
-        index(World.SECOND_FEED, market, market.mid);
-        tape.nowNanos += dice.oneOf(2_999, 3_000, 3_001) * Tape.MILLISECOND;
-        index(World.PRICE_FEED, market, market.mid / 2);
-        tape.nowNanos += 2 * Tape.MILLISECOND;
-        if (dice.oneIn(2)) {
-            disableForAMoment.accept(dice.oneOf(World.SECOND_FEED, World.THIRD_FEED));
-        }
-        movePrice(dice.pick(world.markets), 0);
-        outliveTheOthers(market);
-        disableForAMoment.accept(World.SECOND_FEED);
-        disableForAMoment.accept(World.THIRD_FEED);
         world.markets.forEach(each -> jumpTo(each, each.mid));
     }
 
-    /** Late prices, mostly of one feed. Their pauses are at the edges of the rules, and have ticks in them or not. */
-    private void outliveTheOthers(Market market) {
-        for (int count = dice.oneOf(0, 0, 8); count > 0; count--) {
-            int millis = dice.oneOf(100, 1_000, 1_001, 1_101, 2_000, 3_000, 4_001);
-            for (boolean ticking = dice.oneIn(2); ticking && millis > 1_000; millis -= 1_000) {
-                tape.nowNanos += 1_000 * Tape.MILLISECOND;
-                tape.sendEmpty(RecordKind.TICK, 0);
-            }
-            tape.nowNanos += millis * Tape.MILLISECOND;
-            IndexPriceEncoder index = tape.start(new IndexPriceEncoder())
-                    .instrumentId((short) market.id)
-                    .price(market.mid + market.mid * dice.oneOf(0, 0, -1, 1, 10) / 100)
-                    .observedAt(tape.nowNanos - dice.oneOf(0, 0, 900, 5_000, -5_001) * Tape.MILLISECOND);
-            tape.request(dice.oneIn(5) ? dice.oneOf(World.SECOND_FEED, World.THIRD_FEED) : World.PRICE_FEED, index);
+    /** Mostly it is current. */
+    void riskAlive() {
+        long seenNanos = dice.spoils() ? tape.oddTime() : tape.nowNanos - dice.oneOf(0, 0, 2_000) * Tape.MILLISECOND;
+        service(tape.start(new RiskAliveEncoder()).seenTime(seenNanos));
+    }
+
+    /** Until the last moment at which a risk replica that has just spoken counts as current, or just after it. */
+    void silenceRisk() {
+        riskAlive();
+        for (int second = 0; second < 6; second++) {
+            tape.nowNanos += 1_000 * Tape.MILLISECOND;
+            tape.sendEmpty(RecordKind.TICK, 0);
         }
+        tape.nowNanos += dice.between(0, 1);
     }
 
     private void index(Market market, long price) {
-        index(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, market, price);
+        for (int sender : market.priceSources) {
+            index(dice.spoils() ? World.OPERATOR : sender, market, price);
+        }
     }
 
     private void index(int sender, Market market, long price) {

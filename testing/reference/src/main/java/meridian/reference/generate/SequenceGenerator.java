@@ -78,7 +78,11 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(10, this::grow);
         weigh(10, () -> scenarios.crash(dice.pick(world.markets)));
         weigh(10, () -> nodes.slide(dice.pick(world.markets)));
-        weigh(2, () -> nodes.quarrel(dice.pick(world.markets), this::disableForAMoment));
+        weigh(4, () -> nodes.quarrel(dice.pick(world.markets)));
+        weigh(6, () -> listings.changeFeeds(dice.pick(world.markets)));
+        weigh(4, () -> listings.changeLimits(dice.pick(world.markets)));
+        weigh(30, nodes::riskAlive);
+        weigh(2, this::loseRiskReplicas);
         weigh(1, () -> scenarios.delist(dice.pick(world.markets)));
         weigh(40, unspoiled(1, scenarios::gamble));
         weigh(1, unspoiled(1, deepBooks::any));
@@ -127,10 +131,16 @@ public final class SequenceGenerator implements OutputHandler {
         world.markets.forEach(market -> nodes.jumpTo(market, market.mid));
     }
 
-    private void disableForAMoment(int sessionId) {
-        operators.disable(sessionId, true);
-        operators.disable(sessionId, false);
-        traders.logIn(sessionId);
+    /** A market crashes while nobody proposes liquidations. */
+    private void loseRiskReplicas() {
+        Market market = dice.pick(world.markets);
+        nodes.silenceRisk();
+        nodes.jump(market, dice.oneOf(-1_500, 1_500));
+        for (int count = 0; count < 10; count++) {
+            tape.sendEmpty(RecordKind.TICK, 0);
+            traders.newOrder(dice.pick(world.traders), market);
+        }
+        nodes.riskAlive();
     }
 
     private void open() {
@@ -141,6 +151,7 @@ public final class SequenceGenerator implements OutputHandler {
         nodes.genesis(dice.between(1, 2));
         operators.fundInsurance();
         listings.listAssets();
+        nodes.riskAlive();
         operators.openOwnSessions();
         operators.fundInsurance();
         nodes.activate(2, true);

@@ -29,10 +29,9 @@ final class World implements OutputHandler {
     static final int OPERATOR = 1;
     static final int PRICE_FEED = 2;
     static final int CLEARING = 3;
-    /** These two speak only now and then, since jumps must wait for them. */
     static final int SECOND_FEED = 4;
-
     static final int THIRD_FEED = 5;
+    static final List<Integer> FEEDS = List.of(PRICE_FEED, SECOND_FEED, THIRD_FEED);
 
     /** Whether this venue counts its money in single atoms. */
     final boolean pennies;
@@ -89,6 +88,8 @@ final class World implements OutputHandler {
         long impactNotional = 1;
         long usualLots = 100;
         long mid = 10_000;
+        /** Those who send its prices, who are enough to be believed. */
+        List<Integer> priceSources = List.of(OPERATOR);
 
         Market(boolean perpetual) {
             this.perpetual = perpetual;

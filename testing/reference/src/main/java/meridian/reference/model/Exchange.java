@@ -35,8 +35,11 @@ import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
+import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
@@ -70,7 +73,7 @@ public final class Exchange implements RecordHandler {
         Settlement settlement = new Settlement(venue, outputs, openOrders);
         Matching matching = new Matching(venue, outputs, cancelling, settlement);
         prices = new Prices(venue, outputs, cancelling);
-        membership = new Membership(venue, outputs, cancelling, prices);
+        membership = new Membership(venue, outputs, cancelling);
         clearing = new Clearing(venue, outputs);
         governance = new Governance(venue, outputs, cancelling);
         liquidation = new Liquidation(venue, outputs, cancelling, matching, settlement);
@@ -89,6 +92,8 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new ListAssetDecoder(), OPERATORS, markets::listAsset);
         requests.thenDone(new ListInstrumentDecoder(), OPERATORS, markets::listInstrument);
         requests.thenDone(new SetInstrumentStatusDecoder(), OPERATORS, markets::setStatus);
+        requests.thenDone(new SetFeedsDecoder(), OPERATORS, markets::setFeeds);
+        requests.thenDone(new SetLimitsDecoder(), OPERATORS, markets::setLimits);
         requests.thenDone(new SetCapacityDecoder(), OPERATORS, markets::setCapacity);
         requests.thenDone(new SetRetentionDecoder(), OPERATORS, venue.disks::setRetention);
         requests.thenDone(new OpenAccountDecoder(), OPERATORS, membership::openAccount);
@@ -111,8 +116,8 @@ public final class Exchange implements RecordHandler {
         venue.sequence = sequence;
         long gapNanos = timeNanos - venue.nowNanos;
         venue.nowNanos = timeNanos;
+        liquidation.onGapBetweenRecords(gapNanos);
         governance.onGapBetweenRecords(gapNanos);
-        prices.onGapBetweenRecords(gapNanos);
         payload.wrap(buffer, offset, length);
         cancelling.onRecord();
         Session session = venue.sessions.get(writerId);
@@ -120,6 +125,7 @@ public final class Exchange implements RecordHandler {
             if (kind == RecordKind.TICK) {
                 cancelling.onTick();
                 delisting.onTick();
+                liquidation.onTick();
             } else if (kind == RecordKind.SERVICE) {
                 onService(writerId);
             } else if (session != null) {
@@ -199,6 +205,8 @@ public final class Exchange implements RecordHandler {
             case GenesisDecoder.TEMPLATE_ID -> governance.genesis(payload.read(new GenesisDecoder()));
             case NodeAliveDecoder.TEMPLATE_ID -> governance.nodeAlive(nodeId, payload.read(new NodeAliveDecoder()));
             case DiskReportDecoder.TEMPLATE_ID -> governance.diskReport(nodeId, payload.read(new DiskReportDecoder()));
+            case RiskAliveDecoder.TEMPLATE_ID ->
+                liquidation.onRiskAlive(payload.read(new RiskAliveDecoder()).seenTime());
             case LiquidateDecoder.TEMPLATE_ID -> liquidation.onProposal(payload.read(new LiquidateDecoder()));
             case ReserveClearingNumberDecoder.TEMPLATE_ID ->
                 clearing.reserveNumber(payload.read(new ReserveClearingNumberDecoder()));

@@ -30,8 +30,6 @@ final class Instrument {
 
     final long tick;
     final long lot;
-    final long maxPrice;
-    final long maxQuantity;
     final long minNotional;
     final long bandBps;
     final long indexStepBps;
@@ -41,7 +39,6 @@ final class Instrument {
     final long maintenanceMarginBps;
     final long liquidationFeeBps;
     final long tierQuantity;
-    final long maxOpenInterest;
     final long impactNotional;
     final long fundingIntervalSeconds;
     final long indexTimeoutMillis;
@@ -50,6 +47,10 @@ final class Instrument {
     /** What every account has in a spot instrument. It stays flat. */
     final Position noPosition = new Position().in(this);
 
+    long maxPrice;
+    long maxQuantity;
+    long maxOpenInterest;
+    Feeds feeds;
     long feedMessages;
     InstrumentStatus status = InstrumentStatus.Open;
     /** Whether its delisting is. */

@@ -34,6 +34,7 @@ final class Liquidation {
     private final Matching matching;
     private final Settlement settlement;
     private final Set<Account> queue = new LinkedHashSet<>();
+    private int lastCalledId;
 
     Liquidation(Venue venue, Outputs outputs, Cancelling cancelling, Matching matching, Settlement settlement) {
         this.venue = venue;
@@ -58,6 +59,34 @@ final class Liquidation {
                 && !account.isHealthy()) {
             liquidate(account, proposal.instrumentId(), names);
         }
+    }
+
+    void onRiskAlive(long seenTime) {
+        if (seenTime > venue.riskSeenNanos) {
+            venue.riskSeenNanos = Math.min(seenTime, venue.nowNanos);
+        }
+    }
+
+    void onGapBetweenRecords(long nanos) {
+        if (venue.riskSeenNanos != 0 && nanos > Numbers.SECOND) {
+            venue.riskSeenNanos += nanos;
+        }
+    }
+
+    void onTick() {
+        if (venue.riskIsCurrent()) {
+            return;
+        }
+        int first = lastCalledId + 1;
+        int last = lastCalledId + 20_000;
+        lastCalledId = last >= venue.highestAccountId ? 0 : last;
+        long executions = venue.lastExecutionId;
+        callRoll(venue.everyAccount.stream()
+                .map(account -> account.id)
+                .filter(id -> id >= first && id <= last)
+                .sorted()
+                .toList());
+        venue.countIf(venue.lastExecutionId > executions, Case.EXECUTION_WITHOUT_RISK_REPLICA);
     }
 
     private void callRoll(List<Integer> names) {

@@ -5,16 +5,21 @@ import static meridian.reference.model.Rejection.require;
 
 import java.math.BigDecimal;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityDecoder;
+import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetLimitsDecoder;
 
 /** Operators' requests about assets, instruments and the room on their books (section 9). */
 final class Markets {
@@ -63,7 +68,10 @@ final class Markets {
                 RejectReason.InvalidField);
 
         Instrument instrument = new Instrument(listing, base, quote, venue.rules, venue.nowNanos);
-        checkBudget(instrument);
+        List<Integer> named = feedIds(listing::feeds);
+        instrument.feeds = new Feeds(
+                venue, named.isEmpty() ? enabledFeeds() : named, listing.quorum(), listing.allowFewerFeeds(), !spot);
+        checkBudget(claim(instrument), Case.LISTING_BEYOND_BUDGET);
         venue.memory.take(counts -> counts.perpetuals += spot ? 0 : 1);
         instrumentSymbols.add(symbol);
         venue.instruments.put(id, instrument);
@@ -85,6 +93,69 @@ final class Markets {
             delisting.begin(instrument);
         }
         outputs.instrumentUpdate(instrument);
+    }
+
+    void setFeeds(SetFeedsDecoder request) {
+        Instrument instrument = venue.instrument(request.instrumentId());
+        require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
+        Feeds feeds = new Feeds(
+                venue, feedIds(request::feeds), request.quorum(), request.allowFewerFeeds(), instrument.perpetual);
+        feeds.keepPricesOf(instrument.feeds);
+        instrument.feeds = feeds;
+    }
+
+    void setLimits(SetLimitsDecoder request) {
+        Instrument instrument = venue.instrument(request.instrumentId());
+        require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
+        long price = request.maxPrice() != 0 ? request.maxPrice() : instrument.maxPrice;
+        long quantity = request.maxQuantity() != 0 ? request.maxQuantity() : instrument.maxQuantity;
+        long openInterest = request.maxOpenInterest() != 0 ? request.maxOpenInterest() : instrument.maxOpenInterest;
+        require(
+                between(price, instrument.maxPrice, MAX_PRICE_OR_QUANTITY)
+                        && price % instrument.tick == 0
+                        && between(quantity, instrument.lot, MAX_PRICE_OR_QUANTITY)
+                        && instrument
+                                        .multiplier
+                                        .upUnbounded(price, quantity)
+                                        .compareTo(BigDecimal.valueOf(MAX_NOTIONAL))
+                                <= 0,
+                RejectReason.InvalidField);
+        if (instrument.perpetual) {
+            require(between(openInterest, quantity, MAX_OPEN_INTEREST), RejectReason.InvalidField);
+            venue.check(
+                    openInterest >= instrument.openInterest,
+                    RejectReason.OpenInterestLimit,
+                    Case.LIMITS_BELOW_OPEN_INTEREST);
+            venue.check(
+                    quantity >= instrument.maxQuantity
+                            || venue.everyAccount.stream()
+                                    .allMatch(account ->
+                                            account.position(instrument).exposure() <= quantity),
+                    RejectReason.PositionLimit,
+                    Case.LIMITS_BELOW_EXPOSURE);
+            checkBudget(
+                    instrument.multiplier.upUnbounded(price, openInterest).subtract(claim(instrument)),
+                    Case.LIMITS_BEYOND_BUDGET);
+        }
+        venue.countIf(price > instrument.maxPrice, Case.CEILING_RAISED);
+        instrument.maxPrice = price;
+        instrument.maxQuantity = quantity;
+        instrument.maxOpenInterest = openInterest;
+    }
+
+    private static List<Integer> feedIds(IntUnaryOperator inPlace) {
+        return IntStream.range(0, SetFeedsDecoder.feedsLength())
+                .map(inPlace)
+                .filter(id -> id != 0)
+                .boxed()
+                .toList();
+    }
+
+    private List<Integer> enabledFeeds() {
+        return venue.sessions.values().stream()
+                .filter(session -> session.kind == SessionKind.PriceFeed && !session.disabled)
+                .map(session -> session.id)
+                .toList();
     }
 
     void setCapacity(SetCapacityDecoder request) {
@@ -144,10 +215,10 @@ final class Markets {
                 && between(listing.maxOpenInterest(), listing.maxQuantity(), MAX_OPEN_INTEREST);
     }
 
-    private void checkBudget(Instrument listed) {
+    private void checkBudget(BigDecimal more, Case failure) {
         BigDecimal claimed =
-                venue.instruments.values().stream().map(Markets::claim).reduce(claim(listed), BigDecimal::add);
-        venue.check(claimed.compareTo(BUDGET) <= 0, RejectReason.VenueFull, Case.LISTING_BEYOND_BUDGET);
+                venue.instruments.values().stream().map(Markets::claim).reduce(more, BigDecimal::add);
+        venue.check(claimed.compareTo(BUDGET) <= 0, RejectReason.VenueFull, failure);
     }
 
     private static BigDecimal claim(Instrument instrument) {

@@ -19,10 +19,8 @@ final class Membership {
     private final Venue venue;
     private final Outputs outputs;
     private final Cancelling cancelling;
-    private final Prices prices;
 
-    Membership(Venue venue, Outputs outputs, Cancelling cancelling, Prices prices) {
-        this.prices = prices;
+    Membership(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
         this.outputs = outputs;
         this.cancelling = cancelling;
@@ -139,7 +137,6 @@ final class Membership {
         if (session.disabled) {
             cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.SessionDisabled);
             endLogin(session);
-            prices.onDisabled(session);
             session.locked = true;
         }
     }

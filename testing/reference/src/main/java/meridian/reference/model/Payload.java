@@ -51,6 +51,10 @@ final class Payload {
         int required = versionOneLength(decoder);
         require(header.blockLength() >= required, RejectReason.Malformed);
         int present = header.blockLength() >= decoder.sbeBlockLength() ? decoder.sbeBlockLength() : required;
+        if (decoder instanceof ListInstrumentDecoder
+                && header.blockLength() >= ListInstrumentDecoder.feedsEncodingOffset()) {
+            present = Math.max(present, ListInstrumentDecoder.feedsEncodingOffset());
+        }
         fields.putBytes(0, bytes, HEADER, present);
         fields.setMemory(present, decoder.sbeBlockLength() - present, (byte) 0);
         decoder.wrap(fields, 0, decoder.sbeBlockLength(), MessageHeaderDecoder.SCHEMA_VERSION);

@@ -6,17 +6,13 @@ import static meridian.reference.model.Numbers.clamp;
 import static meridian.reference.model.Rejection.require;
 
 import java.math.BigInteger;
-import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
-import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
-import meridian.reference.model.LastWords.Word;
+import meridian.reference.model.Feeds.Price;
 
 /** Section 7's prices: the index, the mark and funding. */
 final class Prices {
@@ -29,7 +25,6 @@ final class Prices {
     private final Venue venue;
     private final Outputs outputs;
     private final Cancelling cancelling;
-    private final Map<Instrument, LastWords> lastWords = new HashMap<>();
 
     Prices(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
@@ -37,21 +32,8 @@ final class Prices {
         this.cancelling = cancelling;
     }
 
-    void onGapBetweenRecords(long nanos) {
-        if (nanos > Numbers.SECOND) {
-            lastWords.values().forEach(LastWords::onSequenceStoodStill);
-        }
-        if (nanos >= 60 * Numbers.SECOND) {
-            onTimelineStarted();
-        }
-    }
-
     void onTimelineStarted() {
-        venue.instruments.forEach((id, instrument) -> endLife(instrument, Case.INDEX_ENDED_BY_OUTAGE));
-    }
-
-    void onDisabled(Session session) {
-        lastWords.values().forEach(words -> words.forget(session));
+        venue.instruments.forEach((id, instrument) -> endLife(instrument));
     }
 
     void indexPrice(Session sender, IndexPriceDecoder request) {
@@ -63,15 +45,22 @@ final class Prices {
                 RejectReason.VenueShortfall,
                 venue.insuranceFund < LOWEST_FUND ? Case.INDEX_REFUSED_FOR_FUND : Case.INDEX_REFUSED_FOR_BALANCES);
 
-        long observedAt = checkedTime(sender, request.observedAt(), instrument);
-        Word price = new Word(sender, request.price(), Math.min(observedAt, venue.nowNanos), venue.nowNanos);
-        LastWords words = wordsOn(instrument);
-        if (sender.kind == SessionKind.PriceFeed) {
-            words.add(price);
+        Feeds feeds = instrument.feeds;
+        boolean operator = sender.kind == SessionKind.Operator;
+        require(!operator || feeds.sessionIds.isEmpty() || !feeds.haveQuorum(venue.nowNanos), RejectReason.QuorumAlive);
+        require(operator || feeds.sessionIds.contains(sender.id), RejectReason.UndeclaredFeed);
+        long observedAt = checkedTime(sender, request.observedAt());
+        Price price = new Price(request.price(), Math.min(observedAt, venue.nowNanos), venue.nowNanos);
+        if (!operator) {
+            feeds.lastPrices.put(sender.id, price);
         }
-        if (sender.kind == SessionKind.Operator || words.isAlone(sender) && !isOneOfThree(sender, words)) {
+        venue.countIf(operator && !feeds.sessionIds.isEmpty(), Case.PRICE_BY_HAND_WITHOUT_QUORUM);
+        if (operator || feeds.sessionIds.size() == 1) {
             judgeByItself(instrument, price);
-        } else if (!weigh(instrument, price, words.opinions(sender, instrument))) {
+        } else if (feeds.haveQuorum(venue.nowNanos)) {
+            vote(instrument, price);
+        } else {
+            hearWithoutQuorum(instrument, price);
             outputs.done(sender);
             return;
         }
@@ -86,98 +75,68 @@ final class Prices {
         outputs.done(sender);
     }
 
-    private long checkedTime(Session sender, long given, Instrument instrument) {
+    private long checkedTime(Session sender, long given) {
         boolean standsForNow = given == 0 && sender.kind == SessionKind.Operator;
         venue.countIf(standsForNow, Case.PRICE_VOUCHED_FOR);
         long time = standsForNow ? venue.nowNanos : given;
         venue.check(time >= venue.nowNanos - 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_TOO_OLD);
-        if (time > venue.nowNanos + 5 * Numbers.SECOND) {
-            wordsOn(instrument).discredit(word -> word.sender() == sender);
-            if (sender.kind == SessionKind.Operator
-                    || wordsOn(instrument).opinions(sender, instrument).isEmpty()) {
-                endLife(instrument, Case.PRICE_FROM_THE_FUTURE);
-            }
-            throw new Rejection(RejectReason.StaleIndex, 0);
-        }
+        venue.check(time <= venue.nowNanos + 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_FROM_THE_FUTURE);
         return time;
     }
 
-    private void endLife(Instrument instrument, Case cause) {
-        venue.countIf(instrument.indexIsLive(venue.nowNanos), cause);
+    private void endLife(Instrument instrument) {
+        venue.countIf(instrument.indexIsLive(venue.nowNanos), Case.INDEX_ENDED_BY_TIMELINE);
         instrument.indexObservedNanos = 0;
         instrument.suspectObservedNanos = 0;
-        wordsOn(instrument).discredit(word -> true);
+        instrument.feeds.lastPrices.clear();
     }
 
-    private boolean isOneOfThree(Session feed, LastWords here) {
-        boolean anywhere = lastWords.values().stream().anyMatch(words -> words.hasTwoBesides(feed));
-        venue.countIf(anywhere && !here.hasTwoBesides(feed), Case.ONE_OF_THREE_ELSEWHERE);
-        return anywhere;
-    }
-
-    private LastWords wordsOn(Instrument instrument) {
-        return lastWords.computeIfAbsent(instrument, none -> new LastWords(venue));
-    }
-
-    /** Returns whether the index is set. */
-    private boolean weigh(Instrument instrument, Word price, List<Word> opinions) {
-        long before = instrument.index;
-        LongSummaryStatistics range = opinions.stream().mapToLong(Word::value).summaryStatistics();
-        long index = price.value() > before
-                ? Math.max(before, Math.min(price.value(), range.getMax()))
-                : Math.min(before, Math.max(price.value(), range.getMin()));
-        boolean priceFollows = follows(instrument, price.value(), index);
-        List<Word> following = opinions.stream()
-                .filter(opinion -> follows(instrument, opinion.value(), index))
-                .toList();
-        boolean set = index != before || priceFollows && !following.isEmpty();
-
-        if (priceFollows && opinions.isEmpty()) {
-            venue.check(
-                    !instrument.perpetual || instrument.indexIsLive(venue.nowNanos),
-                    RejectReason.SuspectIndex,
-                    Case.LAST_FEED_ON_STALE_INDEX);
-            venue.count(Case.FEED_WAITS_FOR_OTHERS);
-            return false;
+    private void hearWithoutQuorum(Instrument instrument, Price price) {
+        boolean follows = follows(instrument, price.value(), instrument.index);
+        if (!follows) {
+            instrument.suspect = price.value();
+            instrument.suspectObservedNanos = price.observedNanos();
         }
-        venue.check(
-                set
-                        || following.size() < 2
-                        || following.stream()
-                                .allMatch(word -> venue.nowNanos - word.arrivedNanos() > 3 * Numbers.SECOND),
-                RejectReason.SuspectIndex,
-                Case.FEED_OUTVOTED);
-        if (set && following.size() + (priceFollows ? 1 : 0) >= 2) {
-            venue.count(opinions.size() == 1 ? Case.FEEDS_AGREE : Case.THIRD_FEED_AGREES);
-            instrument.suspect = 0;
-        } else if (opinions.size() == 2 && following.size() < 2) {
-            venue.count(Case.MIDDLE_OF_THREE_FEEDS);
-            instrument.suspect = Stream.of(price, opinions.get(0), opinions.get(1))
-                    .map(Word::value)
-                    .sorted()
-                    .toList()
-                    .get(1);
-        } else {
-            venue.count(set ? Case.FEEDS_AGREE_IN_PART : Case.FEEDS_DISAGREE);
-            instrument.suspect = priceFollows ? opinions.get(0).value() : price.value();
-        }
+        venue.check(follows, RejectReason.SuspectIndex, Case.SUSPECT_WITHOUT_QUORUM);
+        venue.count(Case.FEED_WAITS_FOR_OTHERS);
+    }
+
+    /** Throws unless the index is set. */
+    private void vote(Instrument instrument, Price price) {
+        List<Price> fresh = instrument.feeds.fresh(venue.nowNanos);
+        int quorum = instrument.feeds.quorum;
+        List<Long> ascending = fresh.stream().map(Price::value).sorted().toList();
+        long lower = ascending.get(ascending.size() - quorum);
+        long upper = ascending.get(quorum - 1);
+        boolean rises = instrument.index < lower;
+        boolean falls = instrument.index > upper;
+        long index = rises ? lower : falls ? upper : instrument.index;
+
+        boolean agreed = ascending.stream()
+                        .filter(value -> follows(instrument, value, index))
+                        .count()
+                >= quorum;
+        instrument.suspect = agreed ? 0 : upper - index >= index - lower ? upper : lower;
         instrument.suspectObservedNanos = price.observedNanos();
-        require(set, RejectReason.SuspectIndex);
+        venue.check(
+                rises || falls || (agreed && follows(instrument, price.value(), index)),
+                RejectReason.SuspectIndex,
+                agreed ? Case.FEED_OUTVOTED : Case.FEEDS_DISAGREE);
+        venue.count(agreed ? Case.FEEDS_AGREE : Case.FEEDS_AGREE_IN_PART);
 
-        long borneOutNanos = opinions.stream()
-                .filter(opinion -> following.contains(opinion)
-                        || index > before && opinion.value() > index
-                        || index < before && opinion.value() < index)
-                .mapToLong(Word::observedNanos)
-                .max()
-                .orElseThrow();
+        List<Long> observations = fresh.stream()
+                .filter(each -> follows(instrument, each.value(), index)
+                        || (rises && each.value() > index)
+                        || (falls && each.value() < index))
+                .map(Price::observedNanos)
+                .sorted()
+                .toList();
         instrument.index = index;
         instrument.indexObservedNanos =
-                Math.max(instrument.indexObservedNanos, Math.min(price.observedNanos(), borneOutNanos));
-        return true;
+                Math.max(instrument.indexObservedNanos, observations.get(observations.size() - quorum));
     }
 
-    private void judgeByItself(Instrument instrument, Word price) {
+    private void judgeByItself(Instrument instrument, Price price) {
         venue.check(
                 instrument.newestObservationNanos - price.observedNanos() <= Numbers.SECOND,
                 RejectReason.StaleIndex,

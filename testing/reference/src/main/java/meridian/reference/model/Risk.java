@@ -42,6 +42,8 @@ final class Risk {
         require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
         venue.check(
                 !order.account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
+        require(instrument.feeds.haveQuorum(venue.nowNanos), RejectReason.NoPriceQuorum);
+        require(venue.riskIsCurrent(), RejectReason.NoRiskReplica);
         long reach = order.position.reach(order.side) + order.open;
         require(reach <= instrument.maxQuantity, RejectReason.PositionLimit);
         require(

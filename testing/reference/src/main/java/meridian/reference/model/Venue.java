@@ -47,6 +47,7 @@ final class Venue {
     long sequence;
     long nowNanos;
     long dueNanos;
+    long riskSeenNanos;
 
     Asset asset(int id) {
         return found(assets.get(id), RejectReason.UnknownAsset);
@@ -73,6 +74,11 @@ final class Venue {
         negativeBalances -= Math.min(0, account.collateral.balance);
         account.funds(assetId).balance += amount;
         negativeBalances += Math.min(0, account.collateral.balance);
+    }
+
+    /** Section 8. */
+    boolean riskIsCurrent() {
+        return nowNanos <= riskSeenNanos + 6 * Numbers.SECOND;
     }
 
     /** Section 8. */

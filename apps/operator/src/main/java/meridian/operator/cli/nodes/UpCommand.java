@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cluster.Await;
 import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
@@ -17,6 +19,7 @@ import meridian.operator.local.Launch;
 import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
+import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -24,6 +27,8 @@ import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.FreePorts;
 import meridian.platform.disk.DataFormat;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.InstrumentStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -42,6 +47,7 @@ public final class UpCommand extends ClusterCommand {
     private static final int LOCAL_SEGMENT_MB = 16;
 
     private static final int USUAL_PORTS = 256;
+    private static final Duration FEEDS_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
     // Spread lets each role fail or restart alone; no gain in speed was found. It is off because it runs 13 copies of
@@ -108,7 +114,7 @@ public final class UpCommand extends ClusterCommand {
         }
         try (LocalCluster cluster = Files.exists(target.file()) ? resume() : create()) {
             if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()) {
-                keepRunning(cluster.indexFeed());
+                keepFeedsRunning(cluster);
                 if (traders) {
                     keepRunning(cluster.traders());
                 }
@@ -118,6 +124,27 @@ public final class UpCommand extends ClusterCommand {
             describe(cluster);
         }
         return 0;
+    }
+
+    /** It waits for their first prices, so that the first order on a perpetual is not rejected. */
+    private void keepFeedsRunning(LocalCluster cluster) {
+        if (cluster.indexFeed().isAlive()) {
+            return;
+        }
+        keepRunning(cluster.indexFeed());
+        try {
+            Await.until(
+                    "the price feeds",
+                    FEEDS_TIMEOUT,
+                    () -> Catalogue.of(cluster.venue()).reference().instruments().stream()
+                            .filter(book -> book.kind() == InstrumentKind.Perpetual
+                                    && book.status() == InstrumentStatus.Open
+                                    && !book.hasQuorum())
+                            .map(book -> book.symbol() + " has no quorum of them, and takes only closing orders")
+                            .findFirst());
+        } catch (OperatorException | QueryException e) {
+            out().println("Note: " + e.getMessage() + "."); // The cluster is up all the same.
+        }
     }
 
     private static void keepRunning(LocalProcess simulator) {

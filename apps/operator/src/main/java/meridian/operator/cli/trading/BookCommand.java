@@ -1,6 +1,7 @@
 package meridian.operator.cli.trading;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.LocalBook.Level;
 import meridian.client.query.ReferenceData.Instrument;
@@ -35,7 +36,8 @@ public final class BookCommand extends TraderCommand {
     }
 
     private void printInstruments(List<Instrument> instruments) {
-        Table table = new Table(">ID", "SYMBOL", "KIND", "STATUS", ">TICK", ">LOT", ">INDEX", ">RULES");
+        Table table = new Table(
+                ">ID", "SYMBOL", "KIND", "STATUS", ">TICK", ">LOT", ">INDEX", ">RULES", ">MAX PRICE", "FEEDS");
         for (Instrument listed : instruments) {
             table.row(
                     listed.id(),
@@ -45,9 +47,20 @@ public final class BookCommand extends TraderCommand {
                     Catalogue.price(listed, listed.tickSize()),
                     Catalogue.quantity(listed, listed.lotSize()),
                     Catalogue.price(listed, listed.indexPrice()),
-                    listed.rules());
+                    listed.rules(),
+                    Catalogue.price(listed, listed.maxPrice()),
+                    feeds(listed));
         }
         table.print(out());
+    }
+
+    /** For example "2, 4 (silent), 5; quorum 2". A spot book needs no prices, so its feeds are not called silent. */
+    private static String feeds(Instrument instrument) {
+        boolean perpetual = instrument.kind() == InstrumentKind.Perpetual;
+        String sessions = instrument.feeds().stream()
+                .map(feed -> feed.sessionId() + (perpetual && !feed.fresh() ? " (silent)" : ""))
+                .collect(Collectors.joining(", "));
+        return sessions.isEmpty() ? "none" : sessions + "; quorum " + instrument.quorum();
     }
 
     private void printLadder(Instrument instrument, LocalBook book) {
@@ -57,6 +70,12 @@ public final class BookCommand extends TraderCommand {
                         + Catalogue.quantity(instrument, instrument.openInterest())
                 : "";
         out().printf("%s: %s%s, as of sequence %d%n", instrument.symbol(), book.status(), mark, book.sequence());
+        if (instrument.kind() == InstrumentKind.Perpetual) {
+            out().printf(
+                            "Feeds: %s%s%n",
+                            feeds(instrument),
+                            instrument.hasQuorum() ? "" : ". There is no quorum, so only closing orders are taken");
+        }
         Table ladder = new Table(">BID", ">PRICE", ">ASK");
         List<Level> asks = book.levels(Side.Sell, depth);
         for (int i = asks.size() - 1; i >= 0; i--) {

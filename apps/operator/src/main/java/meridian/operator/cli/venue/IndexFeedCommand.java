@@ -1,8 +1,14 @@
 package meridian.operator.cli.venue;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.IndexSimulator;
+import meridian.operator.venue.Passwords;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -10,13 +16,28 @@ import picocli.CommandLine.Option;
 public final class IndexFeedCommand extends ClusterCommand {
     @Option(
             names = {"-s", "--session"},
+            split = ",",
             paramLabel = "ID",
-            description = "A price feed's session. Default: ${DEFAULT-VALUE}.")
-    private int sessionId = ExampleVenue.PRICE_FEED;
+            description = "The session of each feed to simulate. Default: those of the example venue.")
+    private List<Integer> sessionIds;
 
     @Override
     public Integer call() {
-        new IndexSimulator(target.venue(sessionId)).run();
+        List<Integer> feeds =
+                sessionIds != null ? sessionIds : ExampleVenue.priceFeeds(target.venue(Passwords.FIRST_OPERATOR));
+        if (feeds.isEmpty()) {
+            throw new OperatorException("there is no example venue here, so name the feeds with --session");
+        }
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            CompletableFuture.anyOf(feeds.stream()
+                            .map(feed ->
+                                    CompletableFuture.runAsync(new IndexSimulator(target.venue(feed))::run, threads))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } finally {
+            threads.shutdownNow();
+        }
         return 0;
     }
 }

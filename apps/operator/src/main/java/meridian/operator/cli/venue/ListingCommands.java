@@ -1,5 +1,8 @@
 package meridian.operator.cli.venue;
 
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.operator.OperatorException;
@@ -7,6 +10,7 @@ import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.ListingLimits;
 import meridian.operator.venue.ListingTerms;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,20 +72,48 @@ public final class ListingCommands {
         @Mixin
         private ListingTerms terms;
 
+        @Option(
+                names = "--feeds",
+                split = "\\s*,\\s*",
+                splitSynopsisLabel = ",",
+                paramLabel = "SESSION",
+                description = "The sessions of its price feeds. Default: every enabled one.")
+        private List<Integer> feeds = new ArrayList<>();
+
+        @Mixin
+        private QuorumOptions feedOptions;
+
         @Override
         public Integer call() {
             Catalogue catalogue = Catalogue.of(venue());
             int id = catalogue.nextInstrumentId();
             Asset baseAsset = base == null ? null : catalogue.asset(base);
+            int quorum = feedOptions.checkedFor(feeds);
             return request(
                     "Listed " + symbol + " as instrument " + id,
-                    operator -> operator.listInstrument(
-                            listing -> terms.encode(listing, id, symbol, baseAsset, catalogue.asset(quote))),
-                    Map.of(
-                            RejectReason.DuplicateSymbol,
-                            "an instrument, perhaps a delisted one, already has the symbol " + symbol,
-                            RejectReason.VenueFull,
-                            "--max-open-interest at --max-price is worth more than is left of the venue's budget for perpetuals, or the replicas' heaps are full"));
+                    operator -> operator.listInstrument(listing -> {
+                        terms.encode(listing, id, symbol, baseAsset, catalogue.asset(quote));
+                        listing.quorum((short) quorum)
+                                .allowFewerFeeds(feedOptions.allowFewerFeeds ? Flag.Yes : Flag.No);
+                        for (int place = 0; place < feeds.size(); place++) {
+                            listing.feeds(place, feeds.get(place));
+                        }
+                    }),
+                    explanations());
+        }
+
+        private Map<RejectReason, String> explanations() {
+            Map<RejectReason, String> explanations = new EnumMap<>(QuorumOptions.EXPLANATIONS);
+            explanations.put(
+                    RejectReason.DuplicateSymbol,
+                    "an instrument, perhaps a delisted one, already has the symbol " + symbol);
+            explanations.put(
+                    RejectReason.VenueFull,
+                    "--max-open-interest at --max-price is worth more than is left of the venue's budget for perpetuals, or the replicas' heaps are full");
+            explanations.put(
+                    RejectReason.InvalidField,
+                    "over seven feeds are enabled, or --quorum is no majority of them: name this book's with --feeds");
+            return explanations;
         }
     }
 }
