@@ -326,3 +326,15 @@ tests:
           - {labels: '{alertname="DiskNearlyFull",node="a"}', value: 1}
           - {labels: '{alertname="ClockAdrift",node="a"}', value: 1}
           - {labels: '{alertname="NodeDiverged",node="a"}', value: 1}
+
+  - name: a node writes a record of another cluster version
+    interval: 1m
+    input_series:
+      - {series: 'meridian_leader{node="a"}', values: 1x60}
+      - {series: 'meridian_refused_records{node="a"}', values: 2x30 3x30}
+    promql_expr_test:
+      - {eval_time: 25m, expr: *firing, exp_samples: []}
+      - eval_time: 35m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="RecordRefused"}', value: 1}

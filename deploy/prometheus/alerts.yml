@@ -190,6 +190,13 @@ groups:
 
   - name: meridian-data
     rules:
+      - alert: RecordRefused
+        # The count is the venue's, not a process's.
+        expr: max(meridian_refused_records) > max(max_over_time(meridian_refused_records[1h] offset 15m))
+        labels: {severity: ticket}
+        annotations:
+          summary: A node has written a record that the active cluster version does not have
+          runbook: runbooks/upgrade-and-rollback.md
       - alert: NodeDiverged
         expr: increase(meridian_times_fenced_total[15m]) > 0 or increase(meridian_rebuilds_total[15m]) > 0
         labels: {severity: page}

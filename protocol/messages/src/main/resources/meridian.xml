@@ -138,6 +138,9 @@
       <validValue name="ReferenceContentsUnknown">57</validValue>
       <validValue name="SimilarReference">58</validValue>
       <validValue name="WithdrawalsFrozen">59</validValue>
+      <validValue name="NodeLacksVersion">61</validValue>
+      <validValue name="VersionOutOfReach">62</validValue>
+      <validValue name="VersionInUse">63</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -330,6 +333,14 @@
     <field name="rules" id="2" type="uint8"/>
     <field name="books" id="3" type="BookSet"/>
   </sbe:message>
+  <sbe:message name="SetVersion" id="48" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="clusterVersion" id="2" type="uint16"/>
+  </sbe:message>
+  <sbe:message name="FinaliseVersion" id="49" sinceVersion="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="clusterVersion" id="2" type="uint16"/>
+  </sbe:message>
   <sbe:message name="SetWitness" id="31">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="nodeId" id="2" type="int16"/>
@@ -386,6 +397,7 @@
     <field name="witnesses" id="2" type="NodeIds"/>
     <field name="credential" id="3" type="CredentialBytes"/>
     <field name="retentionSeconds" id="4" type="int32" sinceVersion="3"/>
+    <field name="clusterVersion" id="5" type="uint16" sinceVersion="3"/>
   </sbe:message>
   <!-- A risk replica lengthens the block by 8 bytes that only it reads (Echo), so a new field must leave room for them. -->
   <sbe:message name="NodeAlive" id="62">
@@ -393,6 +405,8 @@
     <field name="oldestRules" id="2" type="uint8"/>
     <field name="newestRules" id="3" type="uint8"/>
     <field name="heapMegabytes" id="4" type="int32" sinceVersion="2"/>
+    <field name="sentAt" id="5" type="int64" sinceVersion="3" description="By the sender's monotonic clock, and for it alone"/>
+    <field name="newestVersion" id="6" type="uint16" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="Fence" id="63">
     <field name="firstDivergentSequence" id="1" type="int64"/>

@@ -3,6 +3,7 @@ package meridian.migration;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.version.ClusterVersions;
 
 /**
  * What has changed in the core's tables since format 6: one method for each change. A table or column that no step names is
@@ -14,6 +15,7 @@ final class StateSteps {
     static void apply(Tables state) {
         addTimelines(state);
         addStorage(state);
+        addClusterVersion(state);
         addClearingSessions(state);
         addTransferContents(state);
         addFreezesAndOrdersOnly(state);
@@ -70,6 +72,15 @@ final class StateSteps {
         for (int word = 0; word < 8; word++) {
             state.get("clearingSession").addColumn("senderCompId" + word);
         }
+    }
+
+    /** The old nodes had none. Each says which it has when it starts on this release. */
+    private static void addClusterVersion(Tables state) {
+        state.get("node").addColumn("newestVersion");
+        state.add("version", "active", "finalised", "changedAt", "refusedRecords", "lastRefusedRecord")
+                .row(1)
+                .set("active", ClusterVersions.FIRST)
+                .set("finalised", ClusterVersions.FIRST);
     }
 
     /** The first leader after the migration begins the first one. */

@@ -16,6 +16,7 @@ import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
+import meridian.protocol.sbe.FinaliseVersionEncoder;
 import meridian.protocol.sbe.FreezeWithdrawalsEncoder;
 import meridian.protocol.sbe.FundInsuranceEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
@@ -30,6 +31,7 @@ import meridian.protocol.sbe.SetFeedsEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetRetentionEncoder;
+import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -277,6 +279,19 @@ public abstract class OperatorRequests {
                 .wrapAndApplyHeader(buffer, 0, header())
                 .rules(uint8(rules))
                 .putBooks(bookSet(instrumentIds), 0, ActivateEncoder.booksLength()));
+    }
+
+    /** Moves the whole cluster to the version after the final one, or back to the final one. */
+    public CompletableFuture<Response.Done> setVersion(int clusterVersion) {
+        return call(buffer ->
+                new SetVersionEncoder().wrapAndApplyHeader(buffer, 0, header()).clusterVersion(int16(clusterVersion)));
+    }
+
+    /** Rules out a return to the version before this one, which must be active. */
+    public CompletableFuture<Response.Done> finaliseVersion(int clusterVersion) {
+        return call(buffer -> new FinaliseVersionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .clusterVersion(int16(clusterVersion)));
     }
 
     public CompletableFuture<Response.Done> setWitness(int nodeId, boolean witness) {

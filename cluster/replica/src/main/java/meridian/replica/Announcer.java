@@ -14,6 +14,7 @@ import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
+import meridian.protocol.version.KnownVersions;
 import meridian.stream.ingress.Ingress;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -52,11 +53,10 @@ final class Announcer {
                 .incarnation(node.incarnation())
                 .oldestRules((short) 1)
                 .newestRules((short) Core.newestRules())
-                .heapMegabytes(HEAP_MEGABYTES);
-        buffer.putLong(Echo.TIME_OFFSET, nowNanos);
-        int blockLength = NodeAliveEncoder.BLOCK_LENGTH + Long.BYTES;
-        header.blockLength(blockLength);
-        send(blockLength);
+                .heapMegabytes(HEAP_MEGABYTES)
+                .sentAt(nowNanos)
+                .newestVersion(KnownVersions.ALL.newest());
+        send(NodeAliveEncoder.BLOCK_LENGTH);
     }
 
     /** Any matching replica that finds the venue unopened proposes this; the core takes the first. */
@@ -67,6 +67,7 @@ final class Announcer {
         nextGenesisNanos = nowNanos + GENESIS_INTERVAL_NANOS;
         long rules = node.cluster().get(Setting.INITIAL_RULES);
         GenesisEncoder genesis = new GenesisEncoder().wrapAndApplyHeader(buffer, 0, header);
+        genesis.clusterVersion(KnownVersions.ALL.newest());
         genesis.rules((short) (rules == 0 ? Core.newestRules() : rules));
         genesis.retentionSeconds((int) node.cluster().get(Setting.INITIAL_RETENTION_S));
         genesis.putCredential(HexFormat.of().parseHex(node.cluster().operatorCredential()), 0, Credential.LENGTH);

@@ -4,6 +4,7 @@ import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.core.view.NodeView;
 import meridian.core.view.StorageView;
+import meridian.core.view.VersionView;
 
 /**
  * What the replica's thread needs to know of the core, which it may not touch, as of one record.
@@ -16,6 +17,7 @@ record CoreSummary(
         long timeNanos,
         long requests,
         boolean started,
+        VersionView version,
         int rules,
         int rulesInUse,
         long lastSwitch,
@@ -39,6 +41,7 @@ record CoreSummary(
                 core.timeNanos(),
                 requests,
                 control.started(),
+                control.version(),
                 control.lastSwitchSequence() == 0 ? control.rules() : control.lastSwitchRules(),
                 rulesInUse,
                 control.lastSwitchSequence(),

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import meridian.core.DamagedStateException;
-import meridian.core.UnknownRulesException;
+import meridian.core.UnknownVersionException;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
@@ -84,7 +84,7 @@ final class CoreThread implements Duty {
         if (follower != null) {
             try {
                 work += follow(nowNanos, upkeepDue);
-            } catch (UnknownRulesException | DamagedStateException e) {
+            } catch (UnknownVersionException | DamagedStateException e) {
                 follower.standing().fail(e);
                 replicaThread.wakeUp();
                 dropCore();

@@ -8,11 +8,11 @@ import org.agrona.DirectBuffer;
 
 /**
  * How late a replica sees the stream, judged by how long its own announcements take to come back in it. {@link Progress} cannot
- * tell that, since word of the head comes over the same link as the records. Each announcement ends with the sender's monotonic time, which
+ * tell that, since word of the head comes over the same link as the records. Each announcement has the sender's monotonic time, which
  * the core ignores, so no two clocks are compared.
  */
 final class Echo {
-    static final int TIME_OFFSET = Envelope.HEADER_BYTES + NodeAliveDecoder.BLOCK_LENGTH;
+    private static final int TIME_OFFSET = Envelope.HEADER_BYTES + NodeAliveDecoder.sentAtEncodingOffset();
 
     private static final int TIMED_BYTES = TIME_OFFSET + Long.BYTES;
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -20,13 +20,13 @@ final class Echo {
     record Announcement(int incarnation, long sentNanos, long venueNanos) {
         /** Null if the service record is anything else. */
         static Announcement in(long venueNanos, DirectBuffer payload, int offset, int length) {
-            if (length != TIMED_BYTES || Envelope.templateId(payload, offset) != NodeAliveDecoder.TEMPLATE_ID) {
+            if (length < TIMED_BYTES || Envelope.templateId(payload, offset) != NodeAliveDecoder.TEMPLATE_ID) {
                 return null;
             }
             int incarnation = offset + Envelope.HEADER_BYTES + NodeAliveDecoder.incarnationEncodingOffset();
             return new Announcement(
                     payload.getInt(incarnation, NodeAliveDecoder.BYTE_ORDER),
-                    payload.getLong(offset + TIME_OFFSET),
+                    payload.getLong(offset + TIME_OFFSET, NodeAliveDecoder.BYTE_ORDER),
                     venueNanos);
         }
     }

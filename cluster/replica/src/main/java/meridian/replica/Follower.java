@@ -4,7 +4,7 @@ import java.util.function.IntPredicate;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
-import meridian.core.UnknownRulesException;
+import meridian.core.UnknownVersionException;
 import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
@@ -116,7 +116,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         try {
             records = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_CYCLE);
             readAhead.flush();
-        } catch (UnknownRulesException | DamagedStateException e) {
+        } catch (UnknownVersionException | DamagedStateException e) {
             publish(nowNanos); // For the search for the first wrong number.
             throw e;
         }
@@ -161,7 +161,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         }
         try {
             core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
-        } catch (UnknownRulesException | DamagedStateException e) {
+        } catch (UnknownVersionException | DamagedStateException e) {
             throw e;
         } catch (RuntimeException e) {
             // The core is total, so this means that its memory is not what it wrote.

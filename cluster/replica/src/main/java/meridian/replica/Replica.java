@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import meridian.core.DamagedStateException;
-import meridian.core.UnknownRulesException;
+import meridian.core.UnknownVersionException;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -242,7 +242,7 @@ public final class Replica implements Duty {
                 throw follower.standing().failure();
             }
             supervise(nowNanos);
-        } catch (UnknownRulesException e) {
+        } catch (UnknownVersionException e) {
             stopOrAwaitSnapshot(e, nowNanos);
         } catch (DamagedStateException e) {
             fence(e.getMessage(), List.of());
@@ -253,7 +253,7 @@ public final class Replica implements Duty {
      * Rules that were rolled back stay in history, and only a later snapshot gets an older binary past them. When a whole
      * cluster starts, the snapshotters may have yet to make one.
      */
-    private void stopOrAwaitSnapshot(UnknownRulesException unknown, long nowNanos) {
+    private void stopOrAwaitSnapshot(UnknownVersionException unknown, long nowNanos) {
         boolean mayLookAgain = (startedWithoutSnapshot || snapshotting != null)
                 && nowNanos - startNanos < SNAPSHOTTER_START_NANOS
                 && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty();

@@ -27,6 +27,7 @@ final class ReplicaStatus {
     private final Admin admin;
     private final Clock clock;
     private final int nodeId;
+    private final VersionStatus version;
     private final List<Map<String, Object>> fences = new CopyOnWriteArrayList<>();
     private volatile ReplicaState state = ReplicaState.LOADING;
     private volatile long applied;
@@ -56,6 +57,7 @@ final class ReplicaStatus {
         admin = node.admin();
         clock = node.clock();
         nodeId = node.config().id();
+        version = new VersionStatus(admin);
         admin.gauge("sequence", "The newest number applied", () -> applied);
         admin.gauge(
                 "sequence_time_ms", "The time stamp of the newest record applied", () -> appliedTimeNanos / 1_000_000);
@@ -137,6 +139,7 @@ final class ReplicaStatus {
         if (core.lastSwitch() > lastSwitch && state == ReplicaState.LIVE) {
             admin.event("switch", core.lastSwitch(), "to rules " + core.rules());
         }
+        version.update(core.version(), state == ReplicaState.LIVE);
         lastSwitch = core.lastSwitch();
         rules = core.rules();
         rulesInUse = core.rulesInUse();

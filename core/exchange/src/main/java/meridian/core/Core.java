@@ -8,6 +8,7 @@ import meridian.core.admin.Administration;
 import meridian.core.rules.RuleVersions;
 import meridian.core.snapshot.FrozenState;
 import meridian.core.snapshot.NamedTables;
+import meridian.core.snapshot.SavedColumns;
 import meridian.core.snapshot.Snapshot;
 import meridian.core.state.State;
 import meridian.core.store.Damage;
@@ -21,18 +22,20 @@ import meridian.core.wire.Output;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 
 /**
  * The exchange: a function from the sequence to its outputs, as docs/rules.md defines it. It belongs to one thread.
  *
- * <p>No record can make it throw, except one that needs rules which this binary lacks. After that or a
+ * <p>No record can make it throw, except one that needs rules or a cluster version which this binary lacks. After that or a
  * {@link DamagedStateException} it is good only for evidence.
  */
 public final class Core extends ExchangeView implements RecordHandler {
     private final State state;
     private final Chain chain;
-    private final Input input = new Input();
+    private final Input input;
     private final Trading trading;
     private final Administration admin;
     private final Requests requests;
@@ -41,7 +44,12 @@ public final class Core extends ExchangeView implements RecordHandler {
     private MisplacedSwitch misplacedSwitch;
 
     public Core(OutputHandler handler) {
-        this(new State(), 0, handler);
+        this(KnownVersions.ALL, handler);
+    }
+
+    /** Behaves as a binary with those versions would, which lets a test run two releases side by side. */
+    public Core(ClusterVersions known, OutputHandler handler) {
+        this(new State(known), 0, handler);
     }
 
     private Core(State state, long chainValue, OutputHandler handler) {
@@ -53,6 +61,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         Output output = new Output(state, chain, handler);
         this.state = state;
         this.chain = chain;
+        this.input = new Input(state.version);
         this.trading = Trading.of(state, margin, output);
         this.admin = Administration.of(state, margin, trading, output);
         this.requests = new Requests(input, state, trading, admin, output.responses());
@@ -183,12 +192,16 @@ public final class Core extends ExchangeView implements RecordHandler {
 
     /** Equal states give equal bytes. If this throws, what was written is no snapshot and will not load. */
     public void writeSnapshot(OutputStream out) throws IOException {
-        Snapshot.write(state.store, chain(), out);
+        Snapshot.write(state.store, savedColumns(), chain(), out);
     }
 
     /** Checks every row and copies the state, in a fraction of the time that {@link #writeSnapshot} takes. */
     public FrozenState freeze() {
-        return new FrozenState(state.store, chain());
+        return new FrozenState(state.store, savedColumns(), chain());
+    }
+
+    private SavedColumns savedColumns() {
+        return new SavedColumns(state.version.known(), state.version.active());
     }
 
     /**
@@ -197,8 +210,13 @@ public final class Core extends ExchangeView implements RecordHandler {
      * @throws IOException if they are cut short, damaged, of an unknown format or do not add up to their hash
      */
     public static Core readSnapshot(InputStream in, OutputHandler handler) throws IOException {
-        State state = new State();
-        return restored(state, Snapshot.read(state.store, in), handler);
+        return readSnapshot(KnownVersions.ALL, in, handler);
+    }
+
+    /** The same for a binary with those versions. */
+    public static Core readSnapshot(ClusterVersions known, InputStream in, OutputHandler handler) throws IOException {
+        State state = new State(known);
+        return restored(state, Snapshot.read(state.store, known, in), handler);
     }
 
     /** For a migration: the source has every table and column that {@link #writeTables} would give. */
@@ -249,7 +267,7 @@ public final class Core extends ExchangeView implements RecordHandler {
 
     /** Fault injection: the next switch happens one record late (1) or early (-1). See {@link #needsForesight}. */
     public void misplaceNextSwitch(int by) {
-        misplacedSwitch = new MisplacedSwitch(admin.ruleSwitch(), by);
+        misplacedSwitch = new MisplacedSwitch(admin.ruleSwitch(), new Input(state.version), by);
     }
 
     /** While this holds, the caller must pass record N + 1 to {@link #foresee} before it applies record N. */

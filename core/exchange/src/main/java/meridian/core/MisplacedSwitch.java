@@ -9,18 +9,20 @@ import org.agrona.DirectBuffer;
 /** Fault injection: carries out the next switch of rules one record early or late, as a faulty replica might. */
 final class MisplacedSwitch {
     private final RuleSwitch ruleSwitch;
-    private final Input nextInput = new Input();
-    private final ActivateDecoder activate = nextInput.bind(new ActivateDecoder()::wrap);
+    private final Input nextInput;
+    private final ActivateDecoder activate;
     private final int by;
     private Runnable pending;
     private int recordsToWait;
     private boolean spent;
 
-    MisplacedSwitch(RuleSwitch ruleSwitch, int by) {
+    MisplacedSwitch(RuleSwitch ruleSwitch, Input nextInput, int by) {
         if (Math.abs(by) != 1) {
             throw new IllegalArgumentException("a switch can be misplaced by -1 or 1, not " + by);
         }
         this.ruleSwitch = ruleSwitch;
+        this.nextInput = nextInput;
+        this.activate = nextInput.bind(new ActivateDecoder()::wrap);
         this.by = by;
         ruleSwitch.setTiming(by > 0 ? plan -> schedule(plan, 1) : Runnable::run);
     }

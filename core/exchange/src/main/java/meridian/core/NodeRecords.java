@@ -12,13 +12,14 @@ import meridian.protocol.sbe.FenceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.LoginDecoder;
+import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
 
-/** Records that the venue's own nodes write. They have no outcome, and one that makes no sense is ignored. */
+/** Records that the venue's own nodes write. They have no outcome, so one that the active version cannot read is counted. */
 final class NodeRecords {
     final RecentStarts recentStarts;
 
@@ -64,16 +65,18 @@ final class NodeRecords {
             admin.members().onLogin(session, login, true);
         } else if (input.isWhole(ProvenLoginDecoder.TEMPLATE_ID, ProvenLoginDecoder.BLOCK_LENGTH)) {
             admin.members().onLogin(session, login, admin.members().hasPassword(session, proven.passwordMark()));
+        } else {
+            refuse();
         }
         recentStarts.onLogin(session, state.venue.nowNanos());
     }
 
     void onService(int node) {
         if (!Nodes.inRange(node)) {
-            return;
-        }
-        if (input.isWhole(NodeAliveDecoder.TEMPLATE_ID, NodeAliveDecoder.heapMegabytesEncodingOffset())) {
-            input.zeroIfAbsent(NodeAliveDecoder.heapMegabytesEncodingOffset(), NodeAliveDecoder.BLOCK_LENGTH);
+            refuse();
+        } else if (input.isWhole(NodeAliveDecoder.TEMPLATE_ID, NodeAliveDecoder.heapMegabytesEncodingOffset())) {
+            input.zeroIfAbsent(NodeAliveDecoder.heapMegabytesEncodingOffset(), NodeAliveDecoder.sentAtEncodingOffset());
+            input.zeroIfAbsent(NodeAliveDecoder.sentAtEncodingOffset(), NodeAliveDecoder.BLOCK_LENGTH);
             state.nodes.announce(node, alive, state.venue.nowNanos());
             recentStarts.onAnnouncement(node, alive.incarnation(), state.venue.nowNanos());
             state.footprint.onAnnouncement();
@@ -88,7 +91,9 @@ final class NodeRecords {
         } else if (input.isWhole(DiskReportDecoder.TEMPLATE_ID, DiskReportDecoder.BLOCK_LENGTH)) {
             admin.control().onDiskReport(node, diskReport);
         } else if (input.isWhole(GenesisDecoder.TEMPLATE_ID, GenesisDecoder.retentionSecondsEncodingOffset())) {
-            input.zeroIfAbsent(GenesisDecoder.retentionSecondsEncodingOffset(), GenesisDecoder.BLOCK_LENGTH);
+            input.zeroIfAbsent(
+                    GenesisDecoder.retentionSecondsEncodingOffset(), GenesisDecoder.clusterVersionEncodingOffset());
+            input.zeroIfAbsent(GenesisDecoder.clusterVersionEncodingOffset(), GenesisDecoder.BLOCK_LENGTH);
             admin.control().onGenesis(genesis);
         } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)) {
             admin.firms().onReserveNumber(reserve);
@@ -96,6 +101,12 @@ final class NodeRecords {
             admin.firms().onLogon(clearingLogon);
         } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.BLOCK_LENGTH)) {
             admin.firms().onResume(clearingResume);
+        } else if (!input.isWhole(NodeActionDecoder.TEMPLATE_ID, NodeActionDecoder.BLOCK_LENGTH)) {
+            refuse(); // An action is only there to be read by people.
         }
+    }
+
+    private void refuse() {
+        state.version.noteRefused(state.venue.sequence());
     }
 }

@@ -8,6 +8,7 @@ import meridian.core.admin.Markets;
 import meridian.core.admin.Members;
 import meridian.core.admin.RuleSwitch;
 import meridian.core.admin.Treasury;
+import meridian.core.admin.VersionSwitch;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.SweepQuotas;
@@ -29,6 +30,7 @@ import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
+import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
@@ -50,6 +52,7 @@ import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
+import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.WithdrawDecoder;
@@ -81,6 +84,8 @@ final class Requests {
     private final Treasury treasury;
     private final RuleSwitch ruleSwitch;
     private final ActivateDecoder activate;
+    private final VersionSwitch versionSwitch;
+    private final SetVersionDecoder setVersion;
     private final OrderRequest newOrder;
 
     /** Why the present request is rejected unless it cancels something, or null. */
@@ -96,6 +101,8 @@ final class Requests {
         this.treasury = admin.treasury();
         this.ruleSwitch = admin.ruleSwitch();
         this.activate = input.bind(new ActivateDecoder()::wrap);
+        this.versionSwitch = admin.versionSwitch();
+        this.setVersion = input.bind(new SetVersionDecoder()::wrap);
         this.newOrder = input.bindRequest(OrderRequest::new);
         routeTraders(trading.entry(), trading.cancels(), trading.massCancels());
         routeMarkets(admin.markets());
@@ -122,6 +129,7 @@ final class Requests {
         if (refusal != null) {
             long detail = switch (refusal) {
                 case ReplicaLacksRules -> ruleSwitch.lackingNode(activate);
+                case NodeLacksVersion -> versionSwitch.lackingNode(setVersion.clusterVersion());
                 case SimilarReference -> treasury.similarReference();
                 default -> 0;
             };
@@ -337,6 +345,16 @@ final class Requests {
                 ActivateDecoder.BLOCK_LENGTH,
                 new ActivateDecoder()::wrap,
                 ruleSwitch::onActivate);
+        operator(
+                SetVersionDecoder.TEMPLATE_ID,
+                SetVersionDecoder.BLOCK_LENGTH,
+                new SetVersionDecoder()::wrap,
+                versionSwitch::onSetVersion);
+        operator(
+                FinaliseVersionDecoder.TEMPLATE_ID,
+                FinaliseVersionDecoder.BLOCK_LENGTH,
+                new FinaliseVersionDecoder()::wrap,
+                versionSwitch::onFinalise);
         routeExtended(
                 SetWitnessDecoder.TEMPLATE_ID,
                 SetWitnessDecoder.expectedCountEncodingOffset(),

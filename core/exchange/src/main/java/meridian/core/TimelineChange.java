@@ -29,9 +29,9 @@ final class TimelineChange {
     }
 
     void onSequencersRecord() {
-        if (input.isWhole(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.BLOCK_LENGTH)
-                && started.timelineId() != 0
-                && started.timelineId() != state.timelines.currentId()) {
+        if (!input.isWhole(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.BLOCK_LENGTH)) {
+            state.version.noteRefused(state.venue.sequence());
+        } else if (started.timelineId() != 0 && started.timelineId() != state.timelines.currentId()) {
             state.timelines.begin(started.timelineId(), started.causeRaw(), state.venue);
             onTimelineStarted();
         }

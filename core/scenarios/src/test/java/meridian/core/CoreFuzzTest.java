@@ -16,6 +16,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -95,6 +96,8 @@ class CoreFuzzTest {
             }
         } catch (UnknownRulesException allowed) {
             assertThat(allowed.version()).isGreaterThan(Core.newestRules());
+        } catch (UnknownVersionException allowed) {
+            assertThat(allowed.version()).isGreaterThan(KnownVersions.ALL.newest());
         }
         Exchange.checkInvariants(core);
         assertThat(Cores.copy(core).stateHash()).isEqualTo(core.stateHash());

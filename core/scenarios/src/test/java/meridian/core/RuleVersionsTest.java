@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.Exchange;
@@ -13,8 +14,11 @@ import meridian.core.fixture.Trader;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetWitnessEncoder;
+import meridian.protocol.version.ClusterVersion;
+import meridian.protocol.version.ClusterVersions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -143,14 +147,24 @@ class RuleVersionsTest {
     @Test
     void aBinaryWithoutTheVersionStopsBeforeTheRecord() {
         int unknown = Core.newestRules() + 1;
-        send.alive(Sender.NODE, unknown);
-        List<Long> before = List.of(exchange.core.sequence(), exchange.core.stateHash(), exchange.core.chain());
+        List<Long> outputs = new ArrayList<>();
+        Core core = new Core(
+                new ClusterVersions(new ClusterVersion(ClusterVersions.FIRST, unknown)),
+                (channel, key, number, message, offset, length) -> outputs.add(number));
+        Sender sequence = new Sender(core);
+        sequence.genesis(1);
+        sequence.listAsset(Exchange.DOLLARS, 0);
+        sequence.listAsset(Exchange.COINS, 0);
+        sequence.listing(Exchange.SPOT, InstrumentKind.Spot, Exchange.COINS, 100);
+        sequence.request(Sender.OPERATOR);
+        sequence.alive(Sender.NODE, unknown);
+        List<Long> before = List.of(core.sequence(), core.stateHash(), core.chain());
+        outputs.clear();
 
-        assertThatThrownBy(() -> send.activate(unknown)).isInstanceOf(UnknownRulesException.class);
+        assertThatThrownBy(() -> sequence.activate(unknown)).isInstanceOf(UnknownRulesException.class);
 
-        assertThat(List.of(exchange.core.sequence(), exchange.core.stateHash(), exchange.core.chain()))
-                .isEqualTo(before);
-        exchange.expectSilence();
+        assertThat(List.of(core.sequence(), core.stateHash(), core.chain())).isEqualTo(before);
+        assertThat(outputs).isEmpty();
     }
 
     @Test

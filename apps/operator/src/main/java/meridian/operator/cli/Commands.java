@@ -26,6 +26,7 @@ import meridian.operator.cli.trading.CancelCommand;
 import meridian.operator.cli.trading.OrderCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
+import meridian.operator.cli.venue.ClusterVersionCommand;
 import meridian.operator.cli.venue.DisableSessionCommand;
 import meridian.operator.cli.venue.IndexFeedCommand;
 import meridian.operator.cli.venue.ListingCommands;
@@ -85,6 +86,7 @@ public final class Commands {
                             UpgradeCommands.Drain.class,
                             UpgradeCommands.ReadyToStop.class,
                             UpgradeCommands.AwaitReady.class,
+                            ClusterVersionCommand.class,
                             RehearseCommand.class,
                             RulesCommands.Activate.class,
                             RulesCommands.Rollback.class,

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import meridian.core.rules.RuleVersions;
 import meridian.operator.OperatorException;
+import meridian.protocol.version.KnownVersions;
 
 /** One binary of Meridian: the class path that a node runs from. */
 public record Distribution(List<String> classPath) {
@@ -67,6 +68,19 @@ public record Distribution(List<String> classPath) {
                     .invoke(null);
         } catch (IOException | ReflectiveOperationException e) {
             throw new OperatorException("cannot tell which rules that release has: " + e, e);
+        }
+    }
+
+    /** Likewise. */
+    public int newestClusterVersion() {
+        try (URLClassLoader loader = new URLClassLoader(urls(), ClassLoader.getPlatformClassLoader())) {
+            Object known = loader.loadClass(KnownVersions.class.getName())
+                    .getField("ALL")
+                    .get(null);
+            return (int) known.getClass().getMethod("newest").invoke(known);
+        } catch (IOException | ReflectiveOperationException e) {
+            throw new OperatorException(
+                    "that release has no cluster version, so it cannot run beside this one: " + e, e);
         }
     }
 

@@ -81,6 +81,9 @@ public final class RollingUpgrade {
     private int replaceAll() {
         maintenance.endClaimsBy(StopClaims.UPGRADE);
         List<NodeConfig> plan = plan();
+        maintenance.safety().whyNoNodeCouldRun(target.newestClusterVersion()).ifPresent(why -> {
+            throw new OperatorException("nothing was stopped: " + why);
+        });
         if (plan.stream().anyMatch(NodeConfig::isReplica)) {
             maintenance.safety().whyNoReplicaCouldRun(target.newestRules()).ifPresent(why -> {
                 throw new OperatorException("nothing was stopped: " + why);
@@ -127,11 +130,11 @@ public final class RollingUpgrade {
         List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
         long lastSwitch = snapshotters.stream()
                 .filter(NodeStatus::ready)
-                .mapToLong(status -> status.number("last_switch"))
+                .mapToLong(status -> Math.max(status.number("last_switch"), status.number("cluster_version_changed")))
                 .max()
                 .orElse(0);
         if (maintenance.newestSnapshot() < lastSwitch) {
-            progress.accept("Taking a snapshot after the last rule switch, at " + lastSwitch);
+            progress.accept("Taking a snapshot after the last switch, at " + lastSwitch);
             snapshotRequestedAt = maintenance.takeSnapshot();
         }
     }

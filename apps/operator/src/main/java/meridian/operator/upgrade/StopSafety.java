@@ -12,6 +12,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.version.KnownVersions;
 
 /** Whether the venue keeps trading without one node, judged from what all nodes say about themselves. */
 public record StopSafety(List<NodeStatus> statuses) {
@@ -30,6 +31,7 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .or(() -> whySessionsHaveNoPlace(lost))
                 // A roll is run from the release that it installs.
                 .or(() -> whyNoReplicaCouldRun(Core.newestRules()).filter(why -> node.isReplica()))
+                .or(() -> whyNoNodeCouldRun(KnownVersions.ALL.newest()))
                 .or(() -> whyAFrontEndStalls(lost));
     }
 
@@ -45,13 +47,27 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .or(() -> Await.unless(sessions == 0, "it has " + sessions + " sessions; drain it first"));
     }
 
-    /** Judged by the replica that has certified the most. */
-    Optional<String> whyNoReplicaCouldRun(int newestRulesOfRelease) {
-        long inUse = statuses.stream()
+    /** The figure of the replica that has certified the most. */
+    private long ofTheVenue(String gauge) {
+        return statuses.stream()
                 .filter(status -> status.node().isReplica())
                 .max(Comparator.comparingLong(status -> status.number("certified")))
-                .map(status -> status.number("rules_in_use"))
+                .map(status -> status.number(gauge))
                 .orElse(0L);
+    }
+
+    Optional<String> whyNoNodeCouldRun(int newestVersionOfRelease) {
+        long active = ofTheVenue("cluster_version");
+        return Await.unless(
+                active <= newestVersionOfRelease,
+                "the venue is on cluster version " + active + ", which this release lacks; "
+                        + (ofTheVenue("cluster_version_final") > newestVersionOfRelease
+                                ? "there is no way back, since a later version than it has is final"
+                                : "run 'meridian cluster-version --roll-back' first"));
+    }
+
+    Optional<String> whyNoReplicaCouldRun(int newestRulesOfRelease) {
+        long inUse = ofTheVenue("rules_in_use");
         return Await.unless(
                 inUse <= newestRulesOfRelease,
                 "the venue needs rules version " + inUse + ", which this release lacks; run 'meridian rollback' first");

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import meridian.core.UnknownRulesException;
+import meridian.core.UnknownVersionException;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.disk.DiskRoom;
@@ -32,7 +32,7 @@ public final class SnapshotLoader {
     }
 
     /**
-     * Fails only with {@link UnknownRulesException}: then this binary cannot follow the venue at all.
+     * Fails only with {@link UnknownVersionException}: then this binary cannot follow the venue at all.
      *
      * @param oldestRecord where the stream starts
      * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it and this binary has its rules
@@ -140,7 +140,7 @@ public final class SnapshotLoader {
         }
         Copy copy = copies.next();
         return timedRead(copy, outputs).exceptionallyCompose(failure -> {
-            if (failure.getCause() instanceof UnknownRulesException) {
+            if (failure.getCause() instanceof UnknownVersionException) {
                 return CompletableFuture.failedFuture(failure);
             }
             node.admin()

@@ -164,7 +164,7 @@ public final class InputRights implements LinkHandler {
     /** A front end has no core, so it must hold up neither a switch of rules nor the venue's growth. */
     private boolean standsInNoWay(int input) {
         int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
-        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + NodeAliveDecoder.BLOCK_LENGTH) {
+        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + NodeAliveDecoder.sentAtEncodingOffset()) {
             return false;
         }
         alive.wrap(copy, block, NodeAliveDecoder.BLOCK_LENGTH, NodeAliveDecoder.SCHEMA_VERSION);

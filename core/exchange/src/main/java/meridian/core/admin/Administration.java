@@ -12,7 +12,8 @@ public record Administration(
         ClearingFirms firms,
         Treasury treasury,
         Control control,
-        RuleSwitch ruleSwitch) {
+        RuleSwitch ruleSwitch,
+        VersionSwitch versionSwitch) {
     public static Administration of(State state, Margin margin, Trading trading, Output output) {
         ClearingFirms firms = new ClearingFirms(state, output.clearing());
         Members members =
@@ -23,6 +24,7 @@ public record Administration(
                 firms,
                 new Treasury(state, margin, trading.accountUpdates()),
                 new Control(state, members),
-                new RuleSwitch(state, trading.cancels(), output.feed()));
+                new RuleSwitch(state, trading.cancels(), output.feed()),
+                new VersionSwitch(state));
     }
 }

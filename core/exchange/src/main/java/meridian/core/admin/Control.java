@@ -1,12 +1,14 @@
 package meridian.core.admin;
 
 import meridian.core.rules.RuleVersions;
+import meridian.core.rules.Rules;
 import meridian.core.state.DiskReports;
 import meridian.core.state.Footprint;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 import meridian.core.wire.Input;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.DiskReportDecoder;
@@ -17,6 +19,7 @@ import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
+import meridian.protocol.version.ClusterVersions;
 
 /** What the sequence says about the cluster itself. */
 public final class Control {
@@ -27,6 +30,7 @@ public final class Control {
     private static final int MAX_CAPACITY = 8_000_000;
 
     private final Venue venue;
+    private final Version version;
     private final Nodes nodes;
     private final Storage storage;
     private final DiskReports diskReports;
@@ -35,6 +39,7 @@ public final class Control {
 
     public Control(State state, Members members) {
         this.venue = state.venue;
+        this.version = state.version;
         this.nodes = state.nodes;
         this.storage = state.storage;
         this.diskReports = state.diskReports;
@@ -46,7 +51,9 @@ public final class Control {
         if (venue.started() || genesis.rules() < 1) {
             return;
         }
-        venue.setRules(RuleVersions.get(genesis.rules()));
+        Rules rules = RuleVersions.get(genesis.rules());
+        version.begin(Math.max(ClusterVersions.FIRST, genesis.clusterVersion()));
+        venue.setRules(rules);
         venue.setCapacity(FIRST_CAPACITY);
         if (genesis.retentionSeconds() > 0) {
             storage.setRetentionSeconds(genesis.retentionSeconds());

@@ -10,6 +10,7 @@ import meridian.core.state.Instruments;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 import meridian.core.trading.Cancels;
 import meridian.core.wire.Feed;
 import meridian.protocol.sbe.ActivateDecoder;
@@ -20,6 +21,7 @@ public final class RuleSwitch {
     private static final int[] ALL_BOOKS = {};
 
     private final Venue venue;
+    private final Version version;
     private final Nodes nodes;
     private final Instruments instruments;
     private final Cancels cancels;
@@ -30,6 +32,7 @@ public final class RuleSwitch {
 
     public RuleSwitch(State state, Cancels cancels, Feed feed) {
         this.venue = state.venue;
+        this.version = state.version;
         this.nodes = state.nodes;
         this.instruments = state.instruments;
         this.cancels = cancels;
@@ -51,7 +54,10 @@ public final class RuleSwitch {
         if (!Arrays.stream(namedBooks(request)).allMatch(instruments::exists)) {
             return RejectReason.UnknownInstrument;
         }
-        return nodes.witnesses().length == 0 || lackingNode(request) != 0 ? RejectReason.ReplicaLacksRules : null;
+        if (nodes.witnesses().length == 0 || lackingNode(request) != 0) {
+            return RejectReason.ReplicaLacksRules;
+        }
+        return request.rules() > version.known().newestRules(version.active()) ? RejectReason.FeatureNotActive : null;
     }
 
     /** The lowest witness or live node that lacks the version, or 0. Without its witnesses the venue would stop for good. */

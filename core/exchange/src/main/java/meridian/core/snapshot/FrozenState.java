@@ -10,12 +10,14 @@ import meridian.core.store.Store;
 /** A copy of the state that any one thread can write as a snapshot while the core goes on. It must be closed. */
 public final class FrozenState implements AutoCloseable {
     private final List<FrozenTable> tables = new ArrayList<>();
+    private final SavedColumns saved;
     private final long hash;
     private final long chain;
 
     /** Throws if any row of the state is damaged. */
-    public FrozenState(Store store, long chain) {
+    public FrozenState(Store store, SavedColumns saved, long chain) {
         store.scrub(Math.toIntExact(store.rows()));
+        this.saved = saved;
         this.hash = store.hash();
         this.chain = chain;
         try {
@@ -28,7 +30,7 @@ public final class FrozenState implements AutoCloseable {
 
     /** Gives the bytes that the core itself would have written at that moment. */
     public void writeSnapshot(OutputStream out) throws IOException {
-        Snapshot.write(tables, hash, chain, out);
+        Snapshot.write(tables, saved, hash, chain, out);
     }
 
     @Override

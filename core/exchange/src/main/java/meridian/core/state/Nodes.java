@@ -21,6 +21,7 @@ public final class Nodes extends DenseTable {
     private static final Column INCARNATION = LAYOUT.signed("incarnation", Integer.SIZE);
     private static final Column OLDEST_RULES = LAYOUT.unsigned("oldestRules", Byte.SIZE);
     private static final Column NEWEST_RULES = LAYOUT.unsigned("newestRules", Byte.SIZE);
+    private static final Column NEWEST_VERSION = LAYOUT.unsigned("newestVersion", Short.SIZE);
     private static final Column HEAP = LAYOUT.signed("heapMegabytes", Integer.SIZE);
     private static final Column LAST_ALIVE = LAYOUT.number("lastAliveNanos");
     private static final Column OUTAGES_SINCE = LAYOUT.number("outageNanos");
@@ -39,6 +40,7 @@ public final class Nodes extends DenseTable {
         set(node, INCARNATION, alive.incarnation());
         set(node, OLDEST_RULES, alive.oldestRules());
         set(node, NEWEST_RULES, alive.newestRules());
+        set(node, NEWEST_VERSION, alive.newestVersion());
         set(node, HEAP, alive.heapMegabytes());
         set(node, LAST_ALIVE, nowNanos);
         set(node, OUTAGES_SINCE, 0);
@@ -82,6 +84,11 @@ public final class Nodes extends DenseTable {
 
     public int newestRules(int node) {
         return getInt(node, NEWEST_RULES);
+    }
+
+    /** The newest cluster version in its last announcement, or 0. */
+    public int newestVersion(int node) {
+        return getInt(check(node), NEWEST_VERSION);
     }
 
     int heapMegabytes(int node) {

@@ -1,10 +1,13 @@
 package meridian.core.state;
 
 import meridian.core.store.Store;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 
 /** Everything that can affect the future. */
 public final class State {
     public final Store store = new Store();
+    public final Version version;
     public final Venue venue = new Venue(store);
     public final Nodes nodes = store.add(new Nodes(store));
     public final Fences fences = store.add(new Fences(store));
@@ -42,4 +45,12 @@ public final class State {
 
     /** Accounts and positions looked at to work out a margin or the cover. It is a measure of work, and no part of the state. */
     public long visits;
+
+    public State() {
+        this(KnownVersions.ALL);
+    }
+
+    public State(ClusterVersions known) {
+        version = store.add(new Version(store, known));
+    }
 }

@@ -11,10 +11,12 @@ import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Timelines;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 
 /** What the sequence has said about the cluster so far. It follows the state. */
 public final class ControlView {
     private final Venue venue;
+    private final Version version;
     private final Nodes nodes;
     private final Fences fences;
     private final Timelines timelines;
@@ -23,6 +25,7 @@ public final class ControlView {
 
     ControlView(State state) {
         this.venue = state.venue;
+        this.version = state.version;
         this.nodes = state.nodes;
         this.fences = state.fences;
         this.timelines = state.timelines;
@@ -50,6 +53,15 @@ public final class ControlView {
                         timelines.firstSequence(number),
                         timelines.startedNanos(number)))
                 .toList();
+    }
+
+    public VersionView version() {
+        return new VersionView(
+                version.active(),
+                version.finalised(),
+                version.changedAt(),
+                version.refusedRecords(),
+                version.lastRefusedRecord());
     }
 
     /** The version that new listings take. */

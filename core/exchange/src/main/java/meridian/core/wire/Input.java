@@ -2,8 +2,10 @@ package meridian.core.wire;
 
 import java.util.Arrays;
 import java.util.function.Function;
+import meridian.core.state.Version;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.version.ClusterVersions;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -19,12 +21,21 @@ public final class Input {
     private final byte[] bytes = new byte[HEADER + MAX_PAYLOAD_LENGTH];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
     private final Request header = bindRequest(Request::new);
+    private final Version version;
     private int blockLength;
+
+    /** How much of the block the active version has. What only later ones have means the same as it does to an older binary. */
+    private int activeLength;
+
+    public Input(Version version) {
+        this.version = version;
+    }
 
     public void load(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         Bytes.putInt64(bytes, KIND, kind.code() | (long) writerId << WRITER * Byte.SIZE);
         Request.copy(payload, offset, length, bytes, HEADER);
         blockLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
+        activeLength = version.blockLength(header.templateId());
     }
 
     /** The record's number and time need no place here, since they are in the state hash. */
@@ -43,9 +54,9 @@ public final class Input {
         return MessageHeaderDecoder.ENCODED_LENGTH + blockLength;
     }
 
-    /** Means nothing unless the record is well framed. */
+    /** Means nothing unless the record is well framed. It is 0, which no message has, if the active version lacks the template. */
     public int templateId() {
-        return header.templateId();
+        return activeLength == ClusterVersions.ABSENT ? 0 : header.templateId();
     }
 
     /** Whether this is a message of that template whose block has at least that many bytes. */
@@ -54,11 +65,11 @@ public final class Input {
     }
 
     public boolean holds(int length) {
-        return blockLength >= length;
+        return Math.min(blockLength, activeLength) >= length;
     }
 
     public boolean isZeroFrom(int blockOffset) {
-        for (int index = blockOffset; index < blockLength; index++) {
+        for (int index = Math.min(blockOffset, activeLength); index < blockLength; index++) {
             if (bytes[BLOCK + index] != 0) {
                 return false;
             }

@@ -1,13 +1,18 @@
 package meridian.core.wire;
 
+import static meridian.core.store.Invariant.invariant;
+
+import meridian.core.state.Version;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The buffer for one kind of output. Its header is written once, and each message goes out through the chain.
+ * The buffer for one kind of output. Each message goes out through the chain, with the header and the fields of the active cluster
+ * version, so the binary's own schema changes no byte.
  * The frequent kinds are written field by field at the encoder's offsets (see {@link Bytes}), and the rest by the encoder.
  */
 final class Outlet<E> {
@@ -24,13 +29,14 @@ final class Outlet<E> {
     private final OutputHandler handler;
     private final byte[] bytes;
     private final UnsafeBuffer buffer;
+    private int end;
 
     @FunctionalInterface
     interface Wrap<E> {
         E wrap(MutableDirectBuffer buffer, int offset, MessageHeaderEncoder header);
     }
 
-    Outlet(Channel channel, Chain chain, OutputHandler handler, Wrap<E> wrap, int blockLength) {
+    Outlet(Channel channel, Chain chain, OutputHandler handler, Version version, Wrap<E> wrap, int blockLength) {
         this.channel = channel;
         this.channelCode = channel.ordinal();
         this.chain = chain;
@@ -38,6 +44,16 @@ final class Outlet<E> {
         this.bytes = new byte[BLOCK + blockLength];
         this.buffer = new UnsafeBuffer(bytes);
         this.encoder = wrap.wrap(buffer, MESSAGE, new MessageHeaderEncoder());
+        version.follow(() -> conformTo(version));
+    }
+
+    private void conformTo(Version version) {
+        int blockLength = Math.min(bytes.length - BLOCK, version.blockLength(Envelope.templateId(buffer, MESSAGE)));
+        new MessageHeaderEncoder()
+                .wrap(buffer, MESSAGE)
+                .blockLength(blockLength)
+                .version(version.active());
+        end = BLOCK + blockLength;
     }
 
     Outlet<E> int64(int blockOffset, long value) {
@@ -61,9 +77,10 @@ final class Outlet<E> {
     }
 
     void send(int key, long number) {
+        invariant(end >= BLOCK, "the active version has every output that is sent");
         Bytes.putInt64(bytes, STREAM, (long) key << Integer.SIZE | channelCode);
         Bytes.putInt64(bytes, NUMBER, number);
-        chain.cover(bytes, bytes.length);
-        handler.onOutput(channel, key, number, buffer, MESSAGE, bytes.length - MESSAGE);
+        chain.cover(bytes, end);
+        handler.onOutput(channel, key, number, buffer, MESSAGE, end - MESSAGE);
     }
 }

@@ -8,8 +8,8 @@ import meridian.protocol.OutputHandler;
 public record Output(Responses responses, Feed feed, ClearingReports clearing) {
     public Output(State state, Chain chain, OutputHandler handler) {
         this(
-                new Responses(state, new Outlets(Channel.RESPONSE, chain, handler)),
-                new Feed(state, new Outlets(Channel.FEED, chain, handler)),
-                new ClearingReports(state, new Outlets(Channel.CLEARING, chain, handler)));
+                new Responses(state, new Outlets(Channel.RESPONSE, chain, handler, state.version)),
+                new Feed(state, new Outlets(Channel.FEED, chain, handler, state.version)),
+                new ClearingReports(state, new Outlets(Channel.CLEARING, chain, handler, state.version)));
     }
 }

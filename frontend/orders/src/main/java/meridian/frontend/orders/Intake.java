@@ -14,6 +14,7 @@ import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.version.KnownVersions;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -259,7 +260,9 @@ final class Intake {
                     .incarnation(node.startSecret())
                     .oldestRules((short) 1)
                     .newestRules(ALL_RULES)
-                    .heapMegabytes(0);
+                    .heapMegabytes(0)
+                    .sentAt(0)
+                    .newestVersion(KnownVersions.ALL.newest());
             ingress.service(scratch, 0, Envelope.HEADER_BYTES + NodeAliveEncoder.BLOCK_LENGTH);
             unsent = true;
         }

@@ -5,11 +5,13 @@ import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.DiskReportEncoder;
 import meridian.protocol.sbe.FenceEncoder;
+import meridian.protocol.sbe.FinaliseVersionEncoder;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.RiskAliveEncoder;
+import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.protocol.sbe.TimelineCause;
@@ -59,6 +61,7 @@ final class Nodes {
                 .incarnation(dice.between(1, 3))
                 .oldestRules(dice.spoilShort(1))
                 .newestRules(dice.spoilShort(dice.oneIn(30) ? 1 : 2))
+                .newestVersion(3 + (int) (tape.sequence % 2))
                 .heapMegabytes(dice.oneOf(0, -1, 4_096, 4_096, Integer.MAX_VALUE)));
     }
 
@@ -107,6 +110,9 @@ final class Nodes {
     }
 
     void activate(int rules, boolean allBooks) {
+        if (dice.hostile && dice.oneIn(3)) {
+            askForAVersion();
+        }
         byte[] books = new byte[ActivateEncoder.booksLength()];
         for (int count = allBooks ? 0 : dice.between(1, 3); count > 0; count--) {
             int id = dice.spoilInt(dice.pick(world.markets).id) & 1_023;
@@ -127,6 +133,15 @@ final class Nodes {
         tape.nowNanos += dice.between(0, 1) * Tape.MILLISECOND;
         activate(2, true);
         riskAlive();
+    }
+
+    private void askForAVersion() {
+        int version = dice.between(2, 5);
+        tape.request(
+                World.OPERATOR,
+                dice.oneIn(3)
+                        ? tape.start(new FinaliseVersionEncoder()).clusterVersion(version)
+                        : tape.start(new SetVersionEncoder()).clusterVersion(version));
     }
 
     /** One message, which is suspect if it goes far. Now and then it is a wild one. */

@@ -6,6 +6,7 @@ import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.SetVersionEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -53,10 +54,10 @@ final class Tape {
     void send(RecordKind kind, int writerId, MessageEncoderFlyweight message) {
         int length = HEADER + message.encodedLength();
         length = dice.spoils() ? damage(length) : length;
-        boolean activate =
-                buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset()) == ActivateEncoder.TEMPLATE_ID;
-        if (activate && (buffer.getByte(ACTIVATE_RULES) & 0xFF) > 2) {
-            // Rules that nobody has would stop the exchange by design, so some node must be there to refuse them.
+        int template = buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset());
+        if (template == SetVersionEncoder.TEMPLATE_ID
+                || (template == ActivateEncoder.TEMPLATE_ID && (buffer.getByte(ACTIVATE_RULES) & 0xFF) > 2)) {
+            // Versions that nobody has would stop the exchange by design, so some node must be there to refuse them.
             start(new NodeAliveEncoder(), spare).oldestRules((short) 1).newestRules((short) 2);
             handler.onRecord(
                     ++sequence, nowNanos, RecordKind.SERVICE, 3, spare, 0, HEADER + NodeAliveEncoder.BLOCK_LENGTH);

@@ -18,6 +18,7 @@ import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.DiskReportDecoder;
+import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
@@ -42,6 +43,7 @@ import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
+import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimelineStartedDecoder;
@@ -106,6 +108,8 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new FundInsuranceDecoder(), OPERATORS, transfers::fundInsurance);
         requests.thenDone(new FreezeWithdrawalsDecoder(), OPERATORS, transfers::freeze);
         requests.thenDone(new ActivateDecoder(), OPERATORS, governance::activate);
+        requests.thenDone(new SetVersionDecoder(), OPERATORS, governance::setVersion);
+        requests.thenDone(new FinaliseVersionDecoder(), OPERATORS, governance::finaliseVersion);
         requests.thenDone(new SetWitnessDecoder(), OPERATORS, governance::setWitness);
         requests.on(new IndexPriceDecoder(), PRICE_SOURCES, prices::indexPrice);
     }

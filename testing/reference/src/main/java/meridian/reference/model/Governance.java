@@ -10,19 +10,23 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.DiskReportDecoder;
+import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 
 /** The venue's own nodes, its witnesses and its rule versions (sections 9 and 10). */
 final class Governance {
     private static final int NEWEST_RULES = 2;
+    private static final int ONLY_CLUSTER_VERSION = 3;
     private static final int MAX_WITNESSES = 5;
     private static final long LIVE_NANOS = 5 * Numbers.SECOND;
 
@@ -33,7 +37,8 @@ final class Governance {
     /** A clock that stands still during outages. */
     private long runningNanos;
 
-    private record Announcement(int nodeId, long runningNanos, int oldestRules, int newestRules, int heapMegabytes) {}
+    private record Announcement(
+            int nodeId, long runningNanos, int oldestRules, int newestRules, int heapMegabytes, int newestVersion) {}
 
     Governance(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
@@ -45,6 +50,7 @@ final class Governance {
         if (venue.rules != 0 || genesis.rules() == 0) {
             return;
         }
+        moveTo(Math.max(genesis.clusterVersion(), ONLY_CLUSTER_VERSION));
         venue.rules = known(genesis.rules());
         venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1, 0));
         venue.sessions.get(1).setCredential(genesis::credential);
@@ -63,7 +69,12 @@ final class Governance {
         nodes.put(
                 nodeId,
                 new Announcement(
-                        nodeId, runningNanos, alive.oldestRules(), alive.newestRules(), alive.heapMegabytes()));
+                        nodeId,
+                        runningNanos,
+                        alive.oldestRules(),
+                        alive.newestRules(),
+                        alive.heapMegabytes(),
+                        alive.newestVersion()));
         venue.memory.onHeaps(nodes.values().stream()
                 .filter(node -> venue.witnesses.contains(node.nodeId) || runningNanos - node.runningNanos <= LIVE_NANOS)
                 .mapToInt(Announcement::heapMegabytes));
@@ -98,7 +109,9 @@ final class Governance {
         request.getBooks(bits, 0, bits.length);
         List<Instrument> books =
                 BitSet.valueOf(bits).stream().mapToObj(venue::instrument).toList();
-        checkWitnessesAndLiveNodesHave(request.rules());
+        checkWitnessesAndLiveNodes(
+                last -> between(request.rules(), last.oldestRules, last.newestRules), RejectReason.ReplicaLacksRules);
+        require(request.rules() <= NEWEST_RULES, RejectReason.FeatureNotActive);
 
         int version = known(request.rules());
         if (books.isEmpty()) {
@@ -112,18 +125,39 @@ final class Governance {
         }
     }
 
-    private void checkWitnessesAndLiveNodesHave(int version) {
+    /** With one version, that is always both active and final. */
+    void setVersion(SetVersionDecoder request) {
+        int wanted = request.clusterVersion();
+        require(between(wanted, ONLY_CLUSTER_VERSION, ONLY_CLUSTER_VERSION + 1), RejectReason.VersionOutOfReach);
+        if (wanted > ONLY_CLUSTER_VERSION) {
+            checkWitnessesAndLiveNodes(last -> last.newestVersion >= wanted, RejectReason.NodeLacksVersion);
+        }
+        moveTo(wanted);
+    }
+
+    void finaliseVersion(FinaliseVersionDecoder request) {
+        require(request.clusterVersion() == ONLY_CLUSTER_VERSION, RejectReason.VersionOutOfReach);
+    }
+
+    private void moveTo(int clusterVersion) {
+        if (clusterVersion != ONLY_CLUSTER_VERSION) {
+            throw new IllegalStateException("record " + venue.sequence + " needs cluster version " + clusterVersion
+                    + ", which the model lacks");
+        }
+    }
+
+    private void checkWitnessesAndLiveNodes(Predicate<Announcement> suffices, RejectReason otherwise) {
         Set<Integer> asked = new TreeSet<>(venue.witnesses);
         nodes.values().stream()
                 .filter(node -> runningNanos - node.runningNanos <= LIVE_NANOS)
                 .forEach(node -> asked.add(node.nodeId));
         for (int nodeId : asked) {
             Announcement last = nodes.get(nodeId);
-            if (last == null || !between(version, last.oldestRules, last.newestRules)) {
-                throw new Rejection(RejectReason.ReplicaLacksRules, nodeId);
+            if (last == null || !suffices.test(last)) {
+                throw new Rejection(otherwise, nodeId);
             }
         }
-        require(!venue.witnesses.isEmpty(), RejectReason.ReplicaLacksRules);
+        require(!venue.witnesses.isEmpty(), otherwise);
     }
 
     private void switchBook(Instrument book, int version) {

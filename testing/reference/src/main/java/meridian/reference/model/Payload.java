@@ -51,9 +51,8 @@ final class Payload {
         int required = versionOneLength(decoder);
         require(header.blockLength() >= required, RejectReason.Malformed);
         int present = header.blockLength() >= decoder.sbeBlockLength() ? decoder.sbeBlockLength() : required;
-        if (decoder instanceof ListInstrumentDecoder
-                && header.blockLength() >= ListInstrumentDecoder.feedsEncodingOffset()) {
-            present = Math.max(present, ListInstrumentDecoder.feedsEncodingOffset());
+        if (header.blockLength() >= firstExtensionEnd(decoder)) {
+            present = Math.max(present, firstExtensionEnd(decoder));
         }
         fields.putBytes(0, bytes, HEADER, present);
         fields.setMemory(present, decoder.sbeBlockLength() - present, (byte) 0);
@@ -68,6 +67,16 @@ final class Payload {
             }
         }
         return true;
+    }
+
+    /** Some messages have been extended twice. */
+    private static int firstExtensionEnd(MessageDecoderFlyweight decoder) {
+        return switch (decoder.sbeTemplateId()) {
+            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.feedsEncodingOffset();
+            case NodeAliveDecoder.TEMPLATE_ID -> NodeAliveDecoder.sentAtEncodingOffset();
+            case GenesisDecoder.TEMPLATE_ID -> GenesisDecoder.clusterVersionEncodingOffset();
+            default -> decoder.sbeBlockLength();
+        };
     }
 
     private static int versionOneLength(MessageDecoderFlyweight decoder) {

@@ -24,6 +24,7 @@ import meridian.platform.disk.DataFormat;
 import meridian.platform.disk.DirectoryInUse;
 import meridian.platform.disk.LinkedBackup;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.version.KnownVersions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -71,6 +72,8 @@ public final class NodeCommand extends ClusterCommand {
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
         node.admin().fact("build", () -> build);
+        node.admin()
+                .gauge("cluster_version_max", "The newest cluster version in this binary", KnownVersions.ALL::newest);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("{} starts: build {} on Java {}", name, build, Runtime.version());
         if (DataFormat.isDamaged(config.directory())) {

@@ -1,6 +1,7 @@
 package meridian.operator.cli.venue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import meridian.client.RejectedException;
@@ -45,7 +46,12 @@ public final class RulesCommands {
             int[] ids = bookIds();
             String which = books().isEmpty() ? "All books" : String.join(", ", books());
             try {
-                return request(which + " switched to rules " + rules, operator -> operator.activate(rules, ids));
+                return request(
+                        which + " switched to rules " + rules,
+                        operator -> operator.activate(rules, ids),
+                        Map.of(
+                                RejectReason.FeatureNotActive,
+                                "rules " + rules + " need a later cluster version; see 'meridian cluster-version'"));
             } catch (RejectedException e) {
                 if (e.rejection().reason() != RejectReason.ReplicaLacksRules) {
                     throw e;

@@ -1,0 +1,150 @@
+package meridian.operator.cli.venue;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import meridian.client.RejectedException;
+import meridian.operator.OperatorException;
+import meridian.operator.cli.OperatorCommand;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
+import meridian.protocol.sbe.RejectReason;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "cluster-version",
+        description = {
+            "Show the cluster version, or activate, roll back or finalise one.",
+            "It decides which messages, state and rules exist. See docs/runbooks/upgrade-and-rollback.md."
+        })
+public final class ClusterVersionCommand extends OperatorCommand {
+    @ArgGroup
+    private Change change;
+
+    private static final class Change {
+        @Option(names = "--activate", paramLabel = "VERSION", description = "Refused while any node lacks it.")
+        private Integer activate;
+
+        @Option(
+                names = "--roll-back",
+                description = "Return to the final version, after 'rollback' of any newer rules.")
+        private boolean rollBack;
+
+        @Option(
+                names = "--finalise",
+                paramLabel = "VERSION",
+                description = "Give up the way back to the release before.")
+        private Integer finalise;
+    }
+
+    @Override
+    public Integer call() {
+        Cluster cluster = venue().cluster();
+        if (change != null && change.rollBack) {
+            // A replica that is behind would not know of an activation that has just been confirmed.
+            long now = venue().presentSequence();
+            Await.until(
+                    "a replica to reach " + now,
+                    Duration.ofSeconds(10),
+                    () -> Await.unless(
+                            furthestReplica(cluster.statuses(cluster.config().replicas()))
+                                            .sequence()
+                                    >= now,
+                            "all are behind"));
+        }
+        List<NodeStatus> nodes = cluster.statuses(cluster.config().nodes());
+        if (change == null) {
+            return show(nodes);
+        }
+        if (change.rollBack) {
+            return rollBack(furthestReplica(nodes));
+        }
+        return change.activate != null ? activate(change.activate, nodes) : finalise(change.finalise);
+    }
+
+    private int show(List<NodeStatus> nodes) {
+        NodeStatus replica = furthestReplica(nodes);
+        long active = replica.number("cluster_version");
+        long finalised = replica.number("cluster_version_final");
+        out().printf(
+                        "Cluster version %d is active, and %s.%n",
+                        active, active == finalised ? "final" : "can be rolled back to " + finalised);
+        nodes.stream()
+                .collect(Collectors.groupingBy(
+                        node -> node.answered() ? "Know up to " + node.number("cluster_version_max") : "No answer",
+                        TreeMap::new,
+                        Collectors.mapping(NodeStatus::name, Collectors.joining(" "))))
+                .forEach((heading, names) -> out().println("  " + heading + ": " + names));
+        return 0;
+    }
+
+    /** The sequence hears only from replicas and from front ends for orders, so the other nodes are asked here. */
+    private int activate(int version, List<NodeStatus> nodes) {
+        List<String> lacking = nodes.stream()
+                .filter(node -> node.answered()
+                        ? node.number("cluster_version_max") < version
+                        : !node.node().isReplica())
+                .map(node -> node.name() + (node.answered() ? "" : " (no answer)"))
+                .toList();
+        if (!lacking.isEmpty()) {
+            throw lacks(version, String.join(", ", lacking));
+        }
+        try {
+            return setVersion(version);
+        } catch (RejectedException e) {
+            if (e.rejection().reason() != RejectReason.NodeLacksVersion) {
+                throw e;
+            }
+            int id = (int) e.rejection().detail();
+            throw lacks(
+                    version,
+                    venue().cluster().config().node(id).map(NodeConfig::name).orElse("node " + id));
+        }
+    }
+
+    private static OperatorException lacks(int version, String nodes) {
+        return new OperatorException("these nodes are not known to have cluster version " + version + ": " + nodes
+                + ". Start them on the new release first");
+    }
+
+    private int rollBack(NodeStatus replica) {
+        int finalised = (int) replica.number("cluster_version_final");
+        if (replica.number("cluster_version") == finalised) {
+            throw new OperatorException("cluster version " + finalised + " is final, so there is nothing to roll back");
+        }
+        return setVersion(finalised);
+    }
+
+    private int setVersion(int version) {
+        return request(
+                "Cluster version " + version + " is active",
+                operator -> operator.setVersion(version),
+                Map.of(
+                        RejectReason.VersionOutOfReach,
+                        "only the final version, or the one after it, can be active",
+                        RejectReason.VersionInUse,
+                        "the venue has rules or state that version " + version
+                                + " lacks; run 'meridian rollback' first"));
+    }
+
+    private int finalise(int version) {
+        return request(
+                "Cluster version " + version + " is final",
+                operator -> operator.finaliseVersion(version),
+                Map.of(RejectReason.VersionOutOfReach, "version " + version + " is not the active one"));
+    }
+
+    private static NodeStatus furthestReplica(List<NodeStatus> nodes) {
+        return nodes.stream()
+                .filter(node -> node.node().isReplica() && node.ready())
+                .max(Comparator.comparingLong(NodeStatus::sequence))
+                .orElseThrow(() -> new OperatorException("no replica is ready, so the version is not known"));
+    }
+}

@@ -1,0 +1,66 @@
+package meridian.core.admin;
+
+import java.util.stream.IntStream;
+import meridian.core.snapshot.SavedColumns;
+import meridian.core.state.Nodes;
+import meridian.core.state.State;
+import meridian.core.state.Version;
+import meridian.protocol.sbe.FinaliseVersionDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetVersionDecoder;
+
+/** Moves the whole cluster to another version at one record, and makes such a move final. */
+public final class VersionSwitch {
+    private final State state;
+    private final Version version;
+
+    public VersionSwitch(State state) {
+        this.state = state;
+        this.version = state.version;
+    }
+
+    /** Throws before anything has changed if it is accepted, and this binary lacks the version. */
+    public RejectReason onSetVersion(SetVersionDecoder request) {
+        int wanted = request.clusterVersion();
+        if (wanted < version.finalised() || wanted > version.finalised() + 1) {
+            return RejectReason.VersionOutOfReach;
+        }
+        if (wanted > version.active() && (state.nodes.witnesses().length == 0 || lackingNode(wanted) != 0)) {
+            return RejectReason.NodeLacksVersion;
+        }
+        if (wanted < version.active() && !canHoldTheState(wanted)) {
+            return RejectReason.VersionInUse;
+        }
+        if (wanted != version.active()) {
+            version.activate(wanted, state.venue.sequence());
+        }
+        return null;
+    }
+
+    /** It names the version, so that one operator cannot finalise what another has just activated. */
+    public RejectReason onFinalise(FinaliseVersionDecoder request) {
+        if (request.clusterVersion() != version.active()) {
+            return RejectReason.VersionOutOfReach;
+        }
+        version.finalise();
+        return null;
+    }
+
+    /** The lowest witness or live node that lacks the version, or 0. Without its witnesses the venue would stop for good. */
+    public int lackingNode(int wanted) {
+        Nodes nodes = state.nodes;
+        return IntStream.rangeClosed(1, nodes.highestRow())
+                .filter(node -> nodes.isWitness(node) || nodes.isLive(node, state.venue.nowNanos()))
+                .filter(node -> nodes.newestVersion(node) < wanted)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private boolean canHoldTheState(int earlier) {
+        int[] rulesInUse = {state.venue.rules()};
+        state.instruments.forEach(id -> rulesInUse[0] =
+                Math.max(rulesInUse[0], state.instruments.listed(id).rules().version()));
+        return rulesInUse[0] <= version.known().newestRules(earlier)
+                && new SavedColumns(version.known(), earlier).cover(state.store.savedTables());
+    }
+}

@@ -1,0 +1,2 @@
+/** What each cluster version has. docs/versions.md explains them. */
+package meridian.protocol.version;
