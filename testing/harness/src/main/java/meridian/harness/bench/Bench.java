@@ -77,6 +77,7 @@ public final class Bench {
             } else {
                 testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
             }
+            RunClock.setByWallClock(); // Again, since a cluster takes long to start.
             progress("the console is at " + Console.address(testbed.cluster().config()));
             if (options.loadPort != 0) {
                 progress("waiting for " + (shares + sizing.subscriberShares() + sizing.audienceShares())

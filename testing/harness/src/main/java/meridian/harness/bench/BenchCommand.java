@@ -1,7 +1,6 @@
 package meridian.harness.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.harness.core.CoreBench;
@@ -11,6 +10,7 @@ import meridian.harness.workload.WorkloadException;
 import meridian.harness.workload.WorkloadFile;
 import meridian.operator.OperatorException;
 import meridian.operator.Subcommand;
+import meridian.platform.config.TextFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,10 +61,9 @@ public final class BenchCommand implements Subcommand {
 
     private Workload read() {
         try {
-            return WorkloadFile.parse(Files.readString(file));
+            return WorkloadFile.parse(TextFile.read(file));
         } catch (IOException e) {
-            throw new OperatorException(
-                    "cannot read " + file + " (" + e.getClass().getSimpleName() + ")", e);
+            throw new OperatorException(e.getMessage(), e);
         } catch (WorkloadException e) {
             throw new OperatorException(file + ": " + e.getMessage(), e);
         }

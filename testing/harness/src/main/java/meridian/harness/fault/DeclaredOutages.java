@@ -2,11 +2,11 @@ package meridian.harness.fault;
 
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.operator.OperatorException;
+import meridian.platform.config.TextFile;
 import meridian.reference.check.Evidence.Outage;
 
 /**
@@ -32,9 +32,7 @@ public record DeclaredOutages(Path file) {
     private Stream<String[]> lines() throws IOException {
         return file == null
                 ? Stream.empty()
-                : Files.readAllLines(file).stream()
-                        .filter(line -> !line.isBlank())
-                        .map(this::words);
+                : TextFile.read(file).lines().filter(line -> !line.isBlank()).map(this::words);
     }
 
     private String[] words(String line) {

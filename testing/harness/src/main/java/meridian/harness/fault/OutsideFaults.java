@@ -2,7 +2,6 @@ package meridian.harness.fault;
 
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import meridian.harness.watch.Findings;
 import meridian.harness.workload.Fault;
 import meridian.operator.OperatorException;
+import meridian.platform.config.TextFile;
 
 /** A workload's faults as somebody else made them. The file has one time for each, and the earliest goes to the fault that was due first. */
 record OutsideFaults(Path file, long startNanos, long endNanos) {
@@ -27,7 +27,7 @@ record OutsideFaults(Path file, long startNanos, long endNanos) {
                     .mapToObj(index -> FaultOutcome.fromOutside(faults.get(index), times.get(byDueTime.indexOf(index))))
                     .toList();
         } catch (OperatorException e) {
-            findings.add(Findings.Kind.FAULT_DID_NOT_LAND, file + ": " + e.getMessage(), 1);
+            findings.add(Findings.Kind.FAULT_DID_NOT_LAND, "--faults: " + e.getMessage(), 1);
             return faults.stream()
                     .map(fault -> FaultOutcome.didNotLand(fault, startNanos + Math.round(fault.atS() * 1e9)))
                     .toList();
@@ -56,15 +56,13 @@ record OutsideFaults(Path file, long startNanos, long endNanos) {
 
     private List<String> lines() {
         try {
-            return Files.readString(file)
-                    .replace("\uFEFF", "")
+            return TextFile.read(file)
                     .lines()
                     .map(line -> line.replaceFirst("#.*", "").strip())
                     .filter(line -> !line.isEmpty())
                     .toList();
         } catch (IOException e) {
-            throw new OperatorException(
-                    "it cannot be read as UTF-8 text (" + e.getClass().getSimpleName() + ")", e);
+            throw new OperatorException(e.getMessage(), e);
         }
     }
 

@@ -11,7 +11,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import meridian.harness.traffic.Passwords;
 import meridian.harness.traffic.Share;
 import meridian.harness.workload.Workload;
@@ -76,20 +75,26 @@ public final class LoadGenerator implements AutoCloseable {
         this.evidence = evidence;
         door = new ServerSocket(remotePort, jobs.size(), remotePort == 0 ? InetAddress.getLoopbackAddress() : null);
         door.setSoTimeout((int) ARRIVAL_PATIENCE.toMillis());
-        List<String> flags =
-                Stream.concat(JVM_FLAGS.stream(), jvmFlags.stream()).toList();
+
         for (int left = jobs.size(); left > 0 && remotePort == 0; left -= sharesPerProcess) {
             List<String> arguments = List.of(
                     door.getInetAddress().getHostAddress(),
                     Integer.toString(door.getLocalPort()),
                     "--threads=" + Math.min(left, sharesPerProcess),
                     "--warm-up=" + warmUp);
-            processes.add(Jvm.process(Distribution.current(), flags, LoadProcess.class, arguments)
+            processes.add(process(jvmFlags, LoadProcess.class, arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(
                             logs.resolve("load.log").toFile()))
                     .start());
         }
+    }
+
+    static ProcessBuilder process(List<String> moreFlags, Class<?> mainClass, List<String> arguments) {
+        List<String> flags = new ArrayList<>(JVM_FLAGS);
+        flags.add(RunClock.jvmFlag());
+        flags.addAll(moreFlags);
+        return Jvm.process(Distribution.current(), flags, mainClass, arguments);
     }
 
     private void addJobs(Assignment.Part part, int shares) {

@@ -17,7 +17,9 @@ public final class RunClock {
         }
     };
 
-    private static volatile long offsetNanos = offset();
+    private static final String OFFSET_PROPERTY = "meridian.runClockOffset";
+
+    private static volatile long offsetNanos = Long.getLong(OFFSET_PROPERTY, offset());
 
     private RunClock() {}
 
@@ -25,9 +27,14 @@ public final class RunClock {
         return System.nanoTime() + offsetNanos;
     }
 
-    /** Call before a run. Its other processes go by the wall clock, which may have stepped since this one started. */
+    /** Call before a run. The venue stamps its records by the wall clock, which may have stepped since this process started. */
     public static void setByWallClock() {
         offsetNanos = offset();
+    }
+
+    /** Gives another JVM on this machine the very same clock. Both count from the machine's monotonic clock, which no step moves. */
+    static String jvmFlag() {
+        return "-D" + OFFSET_PROPERTY + "=" + offsetNanos;
     }
 
     public static void sleepUntil(long nanos) throws InterruptedException {

@@ -82,6 +82,11 @@ public final class Market {
         return 1 + (trader < makers ? trader : makers + (trader - makers) % (workload.accounts() - makers));
     }
 
+    /** From 0, among the sessions of its account. */
+    int placeInAccount(int trader) {
+        return Math.max(0, trader - workload.makers()) / (workload.accounts() - workload.makers());
+    }
+
     boolean isMaker(int accountId) {
         return accountId <= workload.makers();
     }

@@ -17,6 +17,7 @@ public final class Opening {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int MAX_OPEN_ORDERS = 1_000_000;
     private static final int MAX_ICEBERGS = 20_000;
+    private static final int MAX_LISTENING_SESSIONS = 64;
     public static final int DEFAULT_CAPACITY = 2_000_000;
     private static final int MAX_CAPACITY = 8_000_000;
     /** The limiter does its work on every order, but no schedule reaches it. */
@@ -72,13 +73,19 @@ public final class Opening {
             }
         }
         for (int trader = 0; trader < workload.sessions(); trader++) {
-            int sessionId = Market.sessionId(trader);
-            openSession(sessionId, SessionKind.Trader, market.accountId(trader), market.cancelsOnDisconnect(trader));
+            int accountId = market.accountId(trader);
+            openSession(
+                    Market.sessionId(trader),
+                    SessionKind.Trader,
+                    accountId,
+                    market.cancelsOnDisconnect(trader),
+                    market.isLeveraged(accountId) ? 0 : FIRM_BPS,
+                    market.placeInAccount(trader) >= MAX_LISTENING_SESSIONS);
         }
         for (int number = 0; number < offline.holders(); number++) {
             OfflinePositions.Holder holder = offline.holder(number);
             expect(operator.deposit(holder.accountId(), Market.MARGIN_ASSET, holder.deposit(), ++transfers));
-            openSession(holder.sessionId(), SessionKind.Trader, holder.accountId(), false, 0);
+            openSession(holder.sessionId(), SessionKind.Trader, holder.accountId(), false, 0, false);
         }
         // Last, so that no index grows stale before its feed starts.
         Listings listings = new Listings(workload);
@@ -104,11 +111,16 @@ public final class Opening {
 
     private void openSession(int sessionId, SessionKind kind, int accountId, boolean cancelOnDisconnect) {
 
-        int firmBps = kind == SessionKind.Trader && !market.isLeveraged(accountId) ? FIRM_BPS : 0;
-        openSession(sessionId, kind, accountId, cancelOnDisconnect, firmBps);
+        openSession(sessionId, kind, accountId, cancelOnDisconnect, 0, false);
     }
 
-    private void openSession(int sessionId, SessionKind kind, int accountId, boolean cancelOnDisconnect, int firmBps) {
+    private void openSession(
+            int sessionId,
+            SessionKind kind,
+            int accountId,
+            boolean cancelOnDisconnect,
+            int firmBps,
+            boolean ordersOnly) {
         byte[] credential = credentials.apply(sessionId);
         expect(operator.openSession(
                 sessionId,
@@ -118,7 +130,8 @@ public final class Opening {
                 ORDERS_PER_SECOND,
                 ORDERS_PER_SECOND,
                 credential,
-                firmBps));
+                firmBps,
+                ordersOnly));
     }
 
     private void expect(CompletableFuture<?> outcome) {

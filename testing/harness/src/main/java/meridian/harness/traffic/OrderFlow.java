@@ -175,10 +175,10 @@ public final class OrderFlow {
         }
     }
 
-    /** The mix gives way only when it cannot be followed, or the books have drifted from their size. */
+    /** The mix gives way only when it cannot be followed, or the books have drifted from their size. Closes never do, or overload would hide them. */
     private Kind holdingBookSize(Kind intended, boolean hasOrders) {
         double drift = (beliefs.openOrders() - wantedOrders) / toleranceOrders;
-        if (drift < -SEVERE_DRIFT_TOLERANCES * (1 + random.nextDouble())) {
+        if (intended != Kind.CLOSE && drift < -SEVERE_DRIFT_TOLERANCES * (1 + random.nextDouble())) {
             return Kind.LIMIT;
         }
         return switch (intended) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import meridian.harness.workload.Miniatures;
 import meridian.operator.Main;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -99,5 +100,46 @@ class BenchTest {
         assertThat(report.at("/phases/0/quiet_half_latency_us/p99").asLong()).isPositive();
         assertThat(directory.resolve("smoke.html")).content().contains("kill leader");
         assertThat(ProcessHandle.current().children()).isEmpty();
+    }
+
+    @Test
+    void aMiniatureOfTheTargetLosesAZoneAndMissesAMarkThatNothingCouldMeet(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        String toml = Miniatures.toml("target")
+                .replace("max_p99_ms = 25", "max_p99_ms = 0")
+                .replace("rate = 6000", "rate = 1500");
+        Path workload = Files.writeString(directory.resolve("target.toml"), toml);
+        Path json = directory.resolve("target.json");
+
+        int exitCode = Main.commandLine()
+                .execute(
+                        "bench",
+                        workload.toString(),
+                        "--report=" + json,
+                        "--cores=2",
+                        "--data=" + directory.resolve("data"));
+
+        JsonNode report = new ObjectMapper().readTree(json.toFile());
+        assertThat(report.get("violation_counts").fieldNames())
+                .toIterable()
+                .as(report.get("violations").toString())
+                .allMatch(kind -> !TIMED && kind.matches(KINDS_OF_LATENESS));
+        assertThat(report.get("unanswered").asLong()).isZero();
+        assertThat(exitCode).isEqualTo(1);
+        assertThat(report.get("missed")).extracting(JsonNode::asText).contains("max_p99_ms");
+        assertThat(directory.resolve("target.html"))
+                .content()
+                .containsPattern((report.get("violations").isEmpty() ? "MISSED" : "")
+                        + " target: .*% shed.*; missed .*max_p99_ms");
+        assertThat(report.at("/faults/0/nodes").toString()).containsPattern("sequencer-(.).*matching-\\1");
+        assertThat(report.get("elections").asLong()).isPositive();
+        assertThat(report.get("sessions_connected").asLong()).isEqualTo(1_200);
+        assertThat(report.get("executed").asLong())
+                .isEqualTo(report.get("sent").asLong() - report.get("shed").asLong());
+        assertThat(report.at("/traffic/mix/close").asDouble()).isPositive();
+        assertThat(report.at("/latency_between_faults_us/p99").asLong()).isPositive();
+        // Only 120 connected accounts are leveraged, so the rest are offline.
+        assertThat(report.at("/liquidation_lag_us/sampled").asLong()).isGreaterThan(900);
+        assertThat(report.at("/liquidation_lag_us/p50").asLong()).isPositive();
     }
 }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import meridian.harness.workload.Miniatures;
 import meridian.harness.workload.Workload;
 import meridian.harness.workload.WorkloadFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CoreBenchTest {
     private static final Workload FALL = WorkloadFile.parse("""
@@ -56,6 +59,53 @@ class CoreBenchTest {
         assertThat(data).isEmptyDirectory();
         assertThat(HexFormat.fromHexDigitsToLong(row.chain()))
                 .isEqualTo(Traffic.record(FALL, data).chain());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cascade, 10", "makers, 0", "twice-the-peak, 150", "target, 900"})
+    void aMiniatureOfEachLargeWorkloadIsValidTraffic(String name, long leastLiquidations) throws Exception {
+        Traffic.Summary traffic = Traffic.record(WorkloadFile.parse(Miniatures.toml(name)), data);
+
+        assertThat(traffic.shed()).isZero();
+        assertThat(traffic.rejections().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isLessThan(traffic.requests() / 10);
+        assertThat(traffic.liquidations()).isGreaterThanOrEqualTo(leastLiquidations);
+    }
+
+    @Test
+    void anAccountMayHaveAnyNumberOfSessions() throws Exception {
+        Workload workload = WorkloadFile.parse(Miniatures.toml("cascade").replace("accounts = 400", "accounts = 2"));
+
+        assertThat(Traffic.record(workload, data).restingOrders()).isPositive();
+    }
+
+    @Test
+    void theBooksAreHeldNearTheirShare() throws Exception {
+        Workload workload = WorkloadFile.parse(Miniatures.toml("makers") + "resting_share = 0.1");
+
+        assertThat(Traffic.record(workload, data).restingOrders()).isBetween(400L, 520L);
+    }
+
+    @Test
+    void theCoreAloneMissesAMarkIfItSheds() throws Exception {
+        Workload overTheRateLimit = WorkloadFile.parse("""
+                name = "flood"
+                sessions = 1
+                accounts = 1
+                instruments = 1
+                book_levels = 1
+                pass = { max_shed = 0, max_p99_ms = 0 }
+                phase = [{ seconds = 0.01, rate = 210e6, mix = { ioc = 1 } }]
+                """);
+
+        CoreBench.Report report = new CoreBench(overTheRateLimit, List.of(), System.out).run(List.of(1), data, false);
+
+        assertThat(report.missed()).containsExactly("max_shed");
+        assertThat(report.shed())
+                .isEqualTo(report.rejections().get("RateLimit"))
+                .isEqualTo(report.requests() - report.executed());
     }
 
     @Test

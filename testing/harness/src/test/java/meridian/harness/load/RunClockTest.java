@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A benchmark and the processes that it starts must agree about the time, or the load looks late (L18). */
 class RunClockTest {
@@ -37,17 +36,16 @@ class RunClockTest {
 
         beginARun(command, directory);
 
-        expectANewProcessToAgree();
+        expectToAgree(Jvm.process(Distribution.current(), List.of(), TellsTheTime.class, List.of()));
     }
 
     @Test
-    @ExpectedToFail(value = "L18: each process goes by the wall clock", withExceptions = AssertionError.class)
     void norDoesOneWhileItStartsItsProcesses(@TempDir Path directory) throws Exception {
         beginARun("chaos --seed 1", directory);
 
         stepTheWallClockForward();
 
-        expectANewProcessToAgree();
+        expectToAgree(LoadGenerator.process(List.of(), TellsTheTime.class, List.of()));
     }
 
     /** It sets the clock and then cannot make its directory, so no cluster is started. */
@@ -65,10 +63,9 @@ class RunClockTest {
         offset.setLong(null, offset.getLong(null) - STEP_NANOS);
     }
 
-    private static void expectANewProcessToAgree() throws IOException, InterruptedException {
+    private static void expectToAgree(ProcessBuilder newProcess) throws IOException, InterruptedException {
         long beforeNanos = RunClock.now();
-        Process other = Jvm.process(Distribution.current(), List.of(), TellsTheTime.class, List.of())
-                .start();
+        Process other = newProcess.start();
         String told = new String(other.getInputStream().readAllBytes(), US_ASCII).strip();
         other.waitFor();
 

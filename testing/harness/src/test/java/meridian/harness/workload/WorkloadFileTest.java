@@ -56,6 +56,31 @@ class WorkloadFileTest {
                 .hasMessageContaining(complaint);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # written                  | changed to                    | complaint
+            close = 0.01               | stop = 0.01                   | mix: stop must be 0, because the venue has no stop orders yet
+            close = 0.01               | quote = 0.01                  | mix: quote must be 0, because the venue has no mass quotes yet
+            makers = 200               | makers = 0                    | maker_share needs makers
+            makers = 200               | makers = 120000               | makers must be from 0 to one less than sessions
+            accounts = 990000          | accounts = 120000             | offline_positions must be from 0 to 0
+            perpetual_share = 0.6      | perpetual_share = 0           | they need perpetuals
+            leveraged_share = 0.4      | leveraged_share = 40          | leveraged_share must be from 0 to 1
+            resting_share = 0.6        | resting_share = nan           | resting_share must be from 0 to 1
+            max_shed_between_faults = 0 | max_shed = 0.01              | pass: max_shed must be a whole number of requests
+            max_p99_ms = 25            | max_p99_ms = -1               | max_p99_ms must be a number of milliseconds
+            max_p99_ms                 | max_p99                       | pass, max_p99: unknown key
+            "isolate"                  | "corrupt_state"               | corrupt_state cannot have the target zone
+            """)
+    void saysWhatIsWrongWithMakersPositionsAndMarks(String written, String changed, String complaint)
+            throws IOException {
+        String toml = Files.readString(WORKLOADS.resolve("target.toml")).replace(written, changed);
+
+        assertThatThrownBy(() -> WorkloadFile.parse(toml))
+                .isInstanceOf(WorkloadException.class)
+                .hasMessageContaining(complaint);
+    }
+
     private static String spot() throws IOException {
         return Files.readString(WORKLOADS.resolve("spot.toml"));
     }

@@ -12,7 +12,9 @@ import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
@@ -32,6 +34,8 @@ public final class HealthWatch implements OutputHandler {
     private final LongArrayList waitsNanos = new LongArrayList();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final OrderAcceptedDecoder accepted = new OrderAcceptedDecoder();
+    private final OrderReplacedDecoder replaced = new OrderReplacedDecoder();
+    private final OrderFilledDecoder filled = new OrderFilledDecoder();
 
     /** An era ends when a mark has doubled in it, or funding has come to a quarter of a mark. */
     private long era = 1;
@@ -47,8 +51,20 @@ public final class HealthWatch implements OutputHandler {
         /** No price of that era can make it unhealthy, so a rich account is not summed up at every price. */
         long safeInEra;
 
+        /** What it could lose besides, and still be safe. */
+        double cushion;
+
+        /** The most that one unit of anything that it has traded can be worth. */
+        double unitWorth;
+
         Watched(Account account) {
             this.account = account;
+        }
+
+        /** An order's hold, loss, fee, margin and exposure to prices are together less than eight times its worth. */
+        void risk(long quantity) {
+            cushion -= 8 * unitWorth * quantity;
+            safeInEra = cushion >= 0 ? safeInEra : 0;
         }
     }
 
@@ -92,18 +108,26 @@ public final class HealthWatch implements OutputHandler {
         if (watched == null) {
             return;
         }
-        if (template == OrderAcceptedDecoder.TEMPLATE_ID) {
-            follow(
-                    watched,
-                    venue.instruments.get(
-                            accepted.wrapAndApplyHeader(message, offset, header).instrumentId()));
+        switch (template) {
+            case OrderAcceptedDecoder.TEMPLATE_ID -> {
+                accepted.wrapAndApplyHeader(message, offset, header);
+                follow(watched, venue.instruments.get(accepted.instrumentId()));
+                watched.risk(accepted.quantity());
+            }
+            case OrderReplacedDecoder.TEMPLATE_ID -> {
+                replaced.wrapAndApplyHeader(message, offset, header);
+                follow(watched, venue.sessions.get(key).ordersByRef.get(replaced.orderRef()).instrument);
+                watched.risk(replaced.quantity());
+            }
+            case OrderFilledDecoder.TEMPLATE_ID -> {
+                watched.risk(filled.wrapAndApplyHeader(message, offset, header).quantity());
+                touchUnlessSafe(watched);
+            }
+            case OrderCancelledDecoder.TEMPLATE_ID, RejectedDecoder.TEMPLATE_ID -> {}
+            default -> touch(watched);
         }
-        // Risk accepts no order that would make an account unhealthy, and a cancel only frees margin.
-        boolean harmless = template == OrderAcceptedDecoder.TEMPLATE_ID
-                || template == OrderReplacedDecoder.TEMPLATE_ID
-                || template == OrderCancelledDecoder.TEMPLATE_ID;
-        watched.safeInEra = 0;
-        if (!harmless || !watched.healthy) {
+        // Risk accepts no order that would make an account unhealthy, but a cancel or a replace can make it healthy.
+        if (!watched.healthy) {
             touch(watched);
         }
     }
@@ -143,6 +167,8 @@ public final class HealthWatch implements OutputHandler {
     }
 
     private void follow(Watched watched, Instrument instrument) {
+        long unitWorth = instrument.up(instrument.maxPrice, 1) + instrument.baseAtoms(1) + instrument.slack();
+        watched.unitWorth = Math.max(watched.unitWorth, (double) unitWorth);
         if (instrument.perpetual && !watched.instrumentIds.get(instrument.id)) {
             watched.instrumentIds.set(instrument.id);
             if (!holdersByInstrument.containsKey(instrument.id)) {
@@ -157,10 +183,12 @@ public final class HealthWatch implements OutputHandler {
             era++;
             holdersByInstrument.values().forEach(Holders::beginEra);
         }
-        for (Watched watched : holders.accounts) {
-            if (watched.safeInEra != era) {
-                touch(watched);
-            }
+        holders.accounts.forEach(this::touchUnlessSafe);
+    }
+
+    private void touchUnlessSafe(Watched watched) {
+        if (watched.safeInEra != era) {
+            touch(watched);
         }
     }
 
@@ -186,9 +214,12 @@ public final class HealthWatch implements OutputHandler {
         watched.healthy = spare >= 0;
         watched.liquidations = account.liquidations;
         // In one era, prices can cost it all of its notional, and funding and more margin half of that each.
-        long notionalThousands = account.perpetuals.sum(position -> position.exposure() == 0
-                ? 0
-                : 1 + position.instrument.up(position.instrument.mark(), position.exposure()) / 1_000);
-        watched.safeInEra = spare >= 0 && spare / 3_000 >= notionalThousands ? era : 0;
+        watched.cushion = spare - 3_000.0 * account.perpetuals.sum(HealthWatch::notionalThousands);
+        watched.safeInEra = watched.cushion >= 0 ? era : 0;
+    }
+
+    private static long notionalThousands(Position position) {
+        long exposure = position.exposure();
+        return exposure == 0 ? 0 : 1 + position.instrument.up(position.instrument.mark(), exposure) / 1_000;
     }
 }
