@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import meridian.core.Core;
+import meridian.harness.traffic.Market;
 import meridian.harness.traffic.Opening;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
@@ -24,9 +25,13 @@ record Sizing(Workload workload, int cores, boolean tls) {
     /** About two thirds of what its thread can carry: queues in the generator would be charged to the venue. */
     private static final int RATE_PER_LOAD_SHARE = 37_500;
 
+    /** A thread's writes take the same time however few requests they carry, so more threads would only make more of them (journal/246). */
+    private static final int MAKERS_RATE_PER_LOAD_SHARE = 250_000;
+
     private static final int CORES_PER_LOAD_SHARE = 2;
     private static final int RATE_PER_SUBSCRIBER_SHARE = 100_000;
     private static final int CORES_PER_SUBSCRIBER_SHARE = 8;
+    private static final int RATE_PER_FEEDS_SHARE = 500_000;
     private static final int LEVEL_FEEDS_PER_SHARE = 1_250;
     private static final int LEVEL_FEEDS_PER_ORDER_FEED = 25;
     private static final int CORES_PER_AUDIENCE_SHARE = 4;
@@ -48,7 +53,13 @@ record Sizing(Workload workload, int cores, boolean tls) {
         int forSessions = Math.max(
                 ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS),
                 ceilDiv(tradersSockets(), MAX_SESSIONS_PER_PROCESS));
-        return Math.min(workload.sessions(), Math.max(forSessions, threads(RATE_PER_LOAD_SHARE, CORES_PER_LOAD_SHARE)));
+        double threads = workload.phases().stream()
+                .mapToDouble(phase -> phase.rate() * phase.makersPart() / MAKERS_RATE_PER_LOAD_SHARE
+                        + phase.rate() * (1 - phase.makersPart()) / RATE_PER_LOAD_SHARE)
+                .max()
+                .orElseThrow();
+        int forRate = Math.min((int) Math.ceil(threads), cores / CORES_PER_LOAD_SHARE);
+        return Math.min(workload.sessions(), Math.max(forSessions, forRate));
     }
 
     /** As many as its open files allow: every further JVM would compile the same code again, on the venue's cores. */
@@ -74,9 +85,12 @@ record Sizing(Workload workload, int cores, boolean tls) {
         return Math.max(1, ceilDiv(connections, MAX_SESSIONS_PER_PROCESS));
     }
 
-    /** In a falling market, reading the clearing firms' FIX is more work than one thread can do beside the feeds. */
+    /** In a falling market, reading the clearing firms' FIX is more work than one thread can do beside the feeds. At the highest rates the feeds need several, too. */
     int subscriberShares() {
-        return Math.max(1, threads(RATE_PER_SUBSCRIBER_SHARE, CORES_PER_SUBSCRIBER_SHARE));
+        int forFeeds = threads(RATE_PER_FEEDS_SHARE, CORES_PER_SUBSCRIBER_SHARE);
+        return forFeeds > 1
+                ? forFeeds + Market.CLEARING_SESSIONS
+                : Math.max(1, threads(RATE_PER_SUBSCRIBER_SHARE, CORES_PER_SUBSCRIBER_SHARE));
     }
 
     int audienceShares() {

@@ -27,7 +27,7 @@ import meridian.protocol.sbe.RefusalReason;
 import meridian.reference.record.Recorder;
 import org.agrona.DirectBuffer;
 
-/** Every book's feed and every clearing firm's drop copy, spread over the front ends. The first share has the feeds, and any others share the firms. Lag runs from the sequencer's stamp. */
+/** Every book's feed and every clearing firm's drop copy, spread over the front ends. The first share has the feeds, and any others share the firms; those beyond one for each firm help with the feeds. Lag runs from the sequencer's stamp. */
 final class Subscribers implements Load {
     private static final long IDLE_NANOS = 5_000_000;
     /** Drop copy has no request whose answer would come behind all reports, so silence has to stand for their end. */
@@ -42,9 +42,10 @@ final class Subscribers implements Load {
     private final LagMeter feedLag;
     private final LagMeter clearingLag;
     private final BitSet connectedFirms = new BitSet();
-    /** By instrument ID less one: the sequence number of its newest index update. */
+    /** By instrument ID less one: the sequence number of its newest index update, or the highest there is if another share follows it. */
     private final long[] newestUpdates;
 
+    private final int feedsShares;
     private final List<Integer> firms;
     private Step step = Step.FINISH;
     private long stepNanos;
@@ -61,9 +62,12 @@ final class Subscribers implements Load {
         feedLag = new LagMeter(NodeRole.MARKETDATA, timeline);
         clearingLag = new LagMeter(NodeRole.DROPCOPY, timeline);
         Share share = assignment.share();
-        newestUpdates = new long[share.index() == 0 ? workload.instruments() : 0];
+        feedsShares = Math.max(1, share.count() - Market.CLEARING_SESSIONS);
+        newestUpdates = new long[workload.instruments()];
+        Arrays.fill(newestUpdates, Long.MAX_VALUE);
         firms = IntStream.range(0, Market.CLEARING_SESSIONS)
-                .filter(firm -> share.count() == 1 || share.index() == 1 + firm % (share.count() - 1))
+                .filter(firm ->
+                        share.count() == 1 || share.index() == feedsShares + firm % (share.count() - feedsShares))
                 .boxed()
                 .toList();
     }
@@ -102,10 +106,10 @@ final class Subscribers implements Load {
 
     /** From the first message, or with 0 from a snapshot. */
     private void subscribe(long fromNumber) {
-        int subscribers = Math.min(
-                newestUpdates.length,
-                assignment.services().get(NodeRole.MARKETDATA).size());
-        for (int index = 0; index < subscribers; index++) {
+        int frontEnds = assignment.services().get(NodeRole.MARKETDATA).size();
+        int subscribers = Math.min(newestUpdates.length, feedsShares * frontEnds);
+        int first = assignment.share().index() * frontEnds;
+        for (int index = first; index < Math.min(subscribers, first + frontEnds); index++) {
             int sessionId = Market.clearingSessionId(index);
             MarketDataClient client = new MarketDataClient(
                     network,
@@ -115,6 +119,7 @@ final class Subscribers implements Load {
                     assignment.passwords().of(sessionId),
                     new Feed(index + 1));
             for (int instrumentId = index + 1; instrumentId <= workload.instruments(); instrumentId += subscribers) {
+                newestUpdates[instrumentId - 1] = 0;
                 recorder.feedSubscribed(index + 1, instrumentId);
                 client.subscribe(instrumentId, BookView.Orders, fromNumber);
             }

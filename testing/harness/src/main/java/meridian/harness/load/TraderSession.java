@@ -63,6 +63,10 @@ final class TraderSession implements SessionListener {
         return connected;
     }
 
+    boolean awaitsTurn() {
+        return awaitsTurn;
+    }
+
     boolean hasFailed() {
         return failed;
     }

@@ -25,7 +25,7 @@ final class Odds {
         double[] ofOthers = new double[mix.length];
         Arrays.setAll(ofMakers, kind -> KINDS[kind].isAggressive() ? 0 : mix[kind] * phase.makerShare());
         Arrays.setAll(ofOthers, kind -> mix[kind] - ofMakers[kind]);
-        double[] everybody = weights(workload, phase, sum(ofMakers) / sum(mix));
+        double[] everybody = weights(workload, phase);
         double[] own = IntStream.range(0, share.size(workload.sessions()))
                 .mapToDouble(nth -> everybody[share.trader(nth)])
                 .toArray();
@@ -38,8 +38,9 @@ final class Odds {
         othersKinds = new WeightedChoice(ofOthers);
     }
 
-    /** The makers come first, and together send this part of all requests. */
-    private static double[] weights(Workload workload, Phase phase, double makersPart) {
+    /** The makers come first. */
+    private static double[] weights(Workload workload, Phase phase) {
+        double makersPart = phase.makersPart();
         int makers = workload.makers();
         double[] others = WeightedChoice.zipf(workload.sessions() - makers, phase.sessionZipf());
         double total = sum(others);

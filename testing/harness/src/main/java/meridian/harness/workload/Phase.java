@@ -52,6 +52,12 @@ public record Phase(
         return Math.round(seconds * 1e9);
     }
 
+    /** The part of all its requests that the makers send. */
+    public double makersPart() {
+        double passive = mix.limit() + mix.cancel() + mix.replace() + mix.massCancel();
+        return makerShare * passive / (passive + mix.ioc() + mix.fok() + mix.market() + mix.close());
+    }
+
     public int startedSeconds() {
         return (int) Math.ceil(seconds);
     }
