@@ -11,7 +11,7 @@ final class Account {
     final int clearingSessionId;
     final int maxOpenOrders;
     final int maxIcebergs;
-    final Positions perpetuals = new Positions();
+    final Positions perpetuals;
     final ById<Funds> fundsByAsset = new ById<>();
     /** The funds in the margin asset. */
     final Funds collateral = funds(Numbers.MARGIN_ASSET);
@@ -39,7 +39,8 @@ final class Account {
         }
     }
 
-    Account(int id, int clearingSessionId, int maxOpenOrders, int maxIcebergs) {
+    Account(int id, int clearingSessionId, int maxOpenOrders, int maxIcebergs, Venue venue) {
+        perpetuals = new Positions(venue.priceLog);
         this.id = id;
         this.clearingSessionId = clearingSessionId;
         this.maxOpenOrders = maxOpenOrders;
@@ -87,7 +88,7 @@ final class Account {
     }
 
     long maintenance() {
-        return perpetuals.sum(Position::maintenanceMargin);
+        return perpetuals.maintenanceMargin();
     }
 
     long initialOfPositions() {

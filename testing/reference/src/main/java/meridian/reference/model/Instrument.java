@@ -45,7 +45,7 @@ final class Instrument {
     final BookSide bids = new BookSide(Side.Buy);
     final BookSide asks = new BookSide(Side.Sell);
     /** What every account has in a spot instrument. It stays flat. */
-    final Position noPosition = new Position().in(this);
+    final Position noPosition = new Position().in(this, null);
 
     long maxPrice;
     long maxQuantity;

@@ -63,7 +63,7 @@ final class Membership {
             counts.highestAccountId = Math.max(counts.highestAccountId, id);
         });
         int firmId = clearingSessionId == 0 ? 0 : venue.session(clearingSessionId).firm.id;
-        Account account = new Account(id, firmId, request.maxOpenOrders(), request.maxIcebergs());
+        Account account = new Account(id, firmId, request.maxOpenOrders(), request.maxIcebergs(), venue);
         venue.accounts.put(id, account);
         venue.everyAccount.add(account);
         venue.highestAccountId = Math.max(venue.highestAccountId, id);

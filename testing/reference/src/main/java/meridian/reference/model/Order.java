@@ -141,5 +141,6 @@ final class Order {
             position.sells += sign * open;
             position.reducingSells += reduceOnly ? sign * open : 0;
         }
+        account.perpetuals.onChange(position);
     }
 }

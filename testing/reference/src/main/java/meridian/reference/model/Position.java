@@ -17,9 +17,17 @@ final class Position {
     int reduceOnlyOrders;
     boolean countedAsHolding;
 
+    /** Its part of the sums that its account's {@link Positions} keep. */
+    long countedUnrealised;
+
+    long countedInitialMargin;
+    long countedMaintenanceMargin;
+    private Positions owner;
+
     private long paid;
 
-    Position in(Instrument newInstrument) {
+    Position in(Instrument newInstrument, Positions newOwner) {
+        owner = newOwner;
         instrument = newInstrument;
         return this;
     }
@@ -87,6 +95,7 @@ final class Position {
     long payFunding() {
         long owed = owed();
         paid = instrument.fundingIndex;
+        owner.onChange(this);
         return owed;
     }
 
@@ -101,6 +110,7 @@ final class Position {
         instrument.openInterest -= Math.max(0, size);
         size += sign * quantity;
         instrument.openInterest += Math.max(0, size);
+        owner.onChange(this);
         return -sign * (notional - opened) - released;
     }
 }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** An account's positions in perpetuals. Every margin figure is summed afresh each time it is asked for. */
+/** An account's positions in perpetuals. The three sums that every order needs are kept, exactly: a position is worked out again when it or its mark has changed. */
 final class Positions {
     /** Positions that are made together lie together in memory, which more than halves the cost of a sum. */
     private static final int MADE_AT_ONCE = 16;
@@ -13,6 +13,18 @@ final class Positions {
 
     private Position[] all = {};
     private int count;
+    private final PriceLog prices;
+    private long pricesSeen;
+    private long unrealised;
+    private long initialMargin;
+    private long maintenanceMargin;
+
+    /** Not worked out again yet, since it may well change once more. Null if there is none. */
+    private Position changed;
+
+    Positions(PriceLog prices) {
+        this.prices = prices;
+    }
 
     Position in(Instrument instrument) {
         if (!byInstrument.containsKey(instrument.id)) {
@@ -20,26 +32,61 @@ final class Positions {
                 all = Arrays.copyOf(all, count + MADE_AT_ONCE);
                 Arrays.setAll(all, index -> index < count ? all[index] : new Position());
             }
-            byInstrument.put(instrument.id, all[count++].in(instrument));
+            byInstrument.put(instrument.id, all[count++].in(instrument, this));
         }
         return byInstrument.get(instrument.id);
     }
 
-    /** This and the next are summed for nearly every order, so they have loops of their own. */
-    long unrealised() {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum = Math.addExact(sum, all[index].unrealised());
+    /** Follows every change to a position. */
+    void onChange(Position position) {
+        if (changed != position) {
+            recount(changed);
+            changed = position;
         }
-        return sum;
+    }
+
+    long unrealised() {
+        catchUp();
+        return unrealised;
     }
 
     long initialMargin() {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += all[index].initialMargin();
+        catchUp();
+        return initialMargin;
+    }
+
+    long maintenanceMargin() {
+        catchUp();
+        return maintenanceMargin;
+    }
+
+    private void catchUp() {
+        onChange(null);
+        if (prices.size() - pricesSeen > count) {
+            for (int index = 0; index < count; index++) {
+                recount(all[index]);
+            }
+            pricesSeen = prices.size();
         }
-        return sum;
+        while (pricesSeen < prices.size()) {
+            recount(byInstrument.get(prices.instrumentId(pricesSeen++)));
+        }
+    }
+
+    /** Takes its old figures out of the sums, and puts in fresh ones. */
+    private void recount(Position position) {
+        if (position == null) {
+            return;
+        }
+        unrealised -= position.countedUnrealised;
+        initialMargin -= position.countedInitialMargin;
+        maintenanceMargin -= position.countedMaintenanceMargin;
+        position.countedUnrealised = position.unrealised();
+        position.countedInitialMargin = position.initialMargin();
+        position.countedMaintenanceMargin = position.maintenanceMargin();
+        unrealised = Math.addExact(unrealised, position.countedUnrealised);
+        initialMargin += position.countedInitialMargin;
+        maintenanceMargin += position.countedMaintenanceMargin;
     }
 
     long sum(ToLongFunction<Position> figure) {

@@ -68,6 +68,7 @@ final class Prices {
         instrument.reference = instrument.index;
         if (instrument.perpetual) {
             accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);
+            venue.priceLog.add(instrument);
         }
         instrument.indexSetNanos = venue.nowNanos;
         instrument.indexSetIn = venue.sequence;

@@ -20,6 +20,7 @@ final class Venue {
     final ById<Session> sessions = new ById<>();
     final Set<Integer> witnesses = new HashSet<>();
     final Set<Order> icebergs = new HashSet<>();
+    final PriceLog priceLog = new PriceLog();
     final Memory memory = new Memory(this);
     final Disks disks = new Disks();
     final long[] caseCounts = new long[Case.values().length];

@@ -1,0 +1,38 @@
+package meridian.reference.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import meridian.protocol.Channel;
+import meridian.reference.generate.SequenceGenerator;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the model keeps in order to be fast must equal what it would work out from scratch. */
+class KeptFiguresTest {
+    private final Exchange exchange = new Exchange(this::onOutput);
+    private SequenceGenerator generator;
+
+    /** Asking brings the figures up to date, so they are asked for both often and seldom. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 13, 997})
+    void afterEverySoManyRecords(int step) {
+        generator = new SequenceGenerator(step, true, exchange);
+        for (int records = step; records <= Math.min(300_000, 30_000 * step); records += step) {
+            generator.generateUpTo(records);
+
+            exchange.venue.everyAccount.forEach(this::expectFreshSums);
+        }
+    }
+
+    private void expectFreshSums(Account account) {
+        Positions positions = account.perpetuals;
+        assertThat(positions.unrealised()).isEqualTo(positions.sum(Position::unrealised));
+        assertThat(positions.initialMargin()).isEqualTo(positions.sum(Position::initialMargin));
+        assertThat(positions.maintenanceMargin()).isEqualTo(positions.sum(Position::maintenanceMargin));
+    }
+
+    private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        generator.onOutput(channel, key, number, message, offset, length);
+    }
+}
