@@ -104,10 +104,11 @@ final class Account {
         return perpetuals.sum(position -> position.size == 0 ? 0 : 1);
     }
 
-    boolean isUnpriced(long nowNanos) {
-        return perpetuals.any(position -> position.instrument.status != InstrumentStatus.Delisted
-                && !position.instrument.indexIsTrusted(nowNanos)
-                && position.exposure() > 0);
+    boolean isUnpriced(Venue venue) {
+        return !venue.trustsEveryIndex()
+                && perpetuals.any(position -> position.instrument.status != InstrumentStatus.Delisted
+                        && !position.instrument.indexIsTrusted(venue.nowNanos)
+                        && position.exposure() > 0);
     }
 
     boolean isHealthy() {

@@ -141,6 +141,9 @@ public final class Exchange implements RecordHandler {
                 outputs.rejected(session, rejection);
             }
         }
+        if (session == null || session.account == null) {
+            venue.forgetTrust();
+        }
     }
 
     /** Something to show records to shortly before they are applied, which then takes less time. */

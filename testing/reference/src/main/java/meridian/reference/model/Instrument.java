@@ -160,6 +160,11 @@ final class Instrument {
         return indexIsLive(nowNanos) && suspect == 0;
     }
 
+    /** Of a perpetual, if no price comes. */
+    long trustedUntilNanos() {
+        return suspect == 0 ? indexObservedNanos + indexTimeoutMillis * MILLION : Long.MIN_VALUE;
+    }
+
     boolean indexIsLive(long nowNanos) {
         return indexTimeoutMillis > 0 && nowNanos - indexObservedNanos <= indexTimeoutMillis * MILLION;
     }

@@ -18,7 +18,7 @@ final class Risk {
         Instrument instrument = order.instrument;
         if (!instrument.perpetual) {
             venue.check(
-                    order.heldAssetId() != Numbers.MARGIN_ASSET || !order.account.isUnpriced(venue.nowNanos),
+                    order.heldAssetId() != Numbers.MARGIN_ASSET || !order.account.isUnpriced(venue),
                     RejectReason.StaleIndex,
                     Case.UNPRICED_SPOT_ORDER);
             long needed = order.hold() + (order.buys() ? instrument.slack() : 0);
@@ -41,7 +41,7 @@ final class Risk {
         Instrument instrument = order.instrument;
         require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
         venue.check(
-                !order.account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
+                !order.account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
         require(instrument.feeds.haveQuorum(venue.nowNanos), RejectReason.NoPriceQuorum);
         require(venue.riskIsCurrent(), RejectReason.NoRiskReplica);
         long reach = order.position.reach(order.side) + order.open;
@@ -64,7 +64,7 @@ final class Risk {
         Account account = order.account;
         long hold = order.hold();
         long equity = account.equity();
-        boolean unpriced = account.isUnpriced(venue.nowNanos);
+        boolean unpriced = account.isUnpriced(venue);
         if (unpriced || equity - hold - instrument.slack() < account.initial()) {
             boolean nearMark = hold <= instrument.margin(order.open, instrument.maintenanceMarginBps);
             boolean healthy = equity - (order.mayRest() ? hold : 0) >= account.maintenance();

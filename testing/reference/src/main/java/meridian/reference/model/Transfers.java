@@ -76,7 +76,7 @@ final class Transfers {
                 !venue.withdrawalsFrozen && (account == null || !account.withdrawalsFrozen),
                 RejectReason.WithdrawalsFrozen);
         if (account != null && asset.id == Numbers.MARGIN_ASSET) {
-            venue.check(!account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_WITHDRAWAL);
+            venue.check(!account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_WITHDRAWAL);
         }
         require(amount <= (account == null ? asset.fees : account.free(asset.id)), RejectReason.InsufficientFunds);
         if (asset.id == Numbers.MARGIN_ASSET && account == null) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 
@@ -50,6 +51,9 @@ final class Venue {
     long dueNanos;
     long riskSeenNanos;
 
+    /** Null unless it has been worked out since the last record that could change it. */
+    private Long allTrustedUntilNanos;
+
     Asset asset(int id) {
         return found(assets.get(id), RejectReason.UnknownAsset);
     }
@@ -68,6 +72,24 @@ final class Venue {
 
     boolean isClearingSession(int id) {
         return sessions.containsKey(id) && sessions.get(id).kind == SessionKind.Clearing;
+    }
+
+    /** While this holds, nobody is unpriced. */
+    boolean trustsEveryIndex() {
+        if (allTrustedUntilNanos == null) {
+            long until = Long.MAX_VALUE;
+            for (Instrument instrument : instruments.values()) {
+                if (instrument.perpetual && instrument.status != InstrumentStatus.Delisted) {
+                    until = Math.min(until, instrument.trustedUntilNanos());
+                }
+            }
+            allTrustedUntilNanos = until;
+        }
+        return nowNanos <= allTrustedUntilNanos;
+    }
+
+    void forgetTrust() {
+        allTrustedUntilNanos = null;
     }
 
     /** Every change to a balance goes through here. */

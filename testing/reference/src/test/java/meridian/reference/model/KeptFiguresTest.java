@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.protocol.Channel;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,11 @@ class KeptFiguresTest {
             generator.generateUpTo(records);
 
             exchange.venue.everyAccount.forEach(this::expectFreshSums);
+            assertThat(exchange.venue.trustsEveryIndex())
+                    .isEqualTo(exchange.venue.instruments.values().stream()
+                            .filter(instrument ->
+                                    instrument.perpetual && instrument.status != InstrumentStatus.Delisted)
+                            .allMatch(instrument -> instrument.indexIsTrusted(exchange.venue.nowNanos)));
         }
     }
 
