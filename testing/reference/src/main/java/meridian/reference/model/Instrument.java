@@ -44,6 +44,7 @@ final class Instrument {
     final long indexTimeoutMillis;
     final BookSide bids = new BookSide(Side.Buy);
     final BookSide asks = new BookSide(Side.Sell);
+    final LargestHolders largestHolders = new LargestHolders(this);
     /** What every account has in a spot instrument. It stays flat. */
     final Position noPosition = new Position().in(this, null);
 

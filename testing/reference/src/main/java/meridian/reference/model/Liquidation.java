@@ -7,18 +7,16 @@ import static meridian.reference.model.Numbers.least;
 import static meridian.reference.model.Numbers.towardZero;
 
 import java.math.RoundingMode;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.Side;
 import meridian.reference.model.Settlement.Execution;
 
 /** Section 8. */
@@ -230,29 +228,16 @@ final class Liquidation {
 
     private void deleverageLargestHolders(Order order, long room) {
         Instrument instrument = order.instrument;
-        if (order.open == 0 || wanted(order, instrument.mark()) == 0) {
-            return;
-        }
-        ToLongFunction<Account> held = holder -> holder.perpetuals.byInstrument.containsKey(instrument.id)
-                ? holder.position(instrument).opposite(Numbers.opposite(order.side))
-                : 0;
-        PriorityQueue<Account> holders =
-                new PriorityQueue<>(Comparator.comparingLong(held).reversed().thenComparingInt(holder -> holder.id));
-        venue.everyAccount.stream()
-                .filter(holder -> held.applyAsLong(holder) > 0)
-                .forEach(holders::add);
+        Side side = Numbers.opposite(order.side);
         int ordersBefore = venue.openOrders;
         for (int taken = 0; taken + ordersBefore - venue.openOrders < MAX_LARGEST_HOLDERS; taken++) {
             long wanted = order.open == 0 ? 0 : wanted(order, instrument.mark());
             if (wanted == 0) {
                 return;
             }
-            Account largest = holders.remove();
+            Account largest = instrument.largestHolders.reducedBy(side);
             venue.count(Case.LARGEST_HOLDER_DELEVERAGED);
-            deleverage(largest, order, Math.min(held.applyAsLong(largest), wanted), room);
-            if (held.applyAsLong(largest) > 0) {
-                holders.add(largest);
-            }
+            deleverage(largest, order, Math.min(largest.position(instrument).opposite(side), wanted), room);
         }
     }
 

@@ -16,6 +16,7 @@ final class Position {
     long reducingSells;
     int reduceOnlyOrders;
     boolean countedAsHolding;
+    boolean awaitsSorting;
 
     /** Its part of the sums that its account's {@link Positions} keep. */
     long countedUnrealised;

@@ -40,8 +40,7 @@ final class Risk {
     private void checkOpening(Order order) {
         Instrument instrument = order.instrument;
         require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
-        venue.check(
-                !order.account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
+        venue.check(!order.account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
         require(instrument.feeds.haveQuorum(venue.nowNanos), RejectReason.NoPriceQuorum);
         require(venue.riskIsCurrent(), RejectReason.NoRiskReplica);
         long reach = order.position.reach(order.side) + order.open;

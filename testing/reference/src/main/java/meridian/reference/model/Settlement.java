@@ -37,6 +37,7 @@ final class Settlement {
             funding = order.position.payFunding();
             venue.countIf(funding != 0, Case.FUNDING_SETTLED);
             venue.fundingTaken += funding;
+            instrument.largestHolders.beforeFill(order.account, order.position);
             proceeds = order.position.settle(order.side, quantity, notional);
         } else {
             long sign = order.buys() ? 1 : -1;

@@ -2,8 +2,11 @@ package meridian.reference.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
+import java.util.List;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +26,9 @@ class KeptFiguresTest {
             generator.generateUpTo(records);
 
             exchange.venue.everyAccount.forEach(this::expectFreshSums);
+            exchange.venue.instruments.values().stream()
+                    .filter(instrument -> instrument.perpetual)
+                    .forEach(this::expectLargestHolders);
             assertThat(exchange.venue.trustsEveryIndex())
                     .isEqualTo(exchange.venue.instruments.values().stream()
                             .filter(instrument ->
@@ -36,6 +42,19 @@ class KeptFiguresTest {
         assertThat(positions.unrealised()).isEqualTo(positions.sum(Position::unrealised));
         assertThat(positions.initialMargin()).isEqualTo(positions.sum(Position::initialMargin));
         assertThat(positions.maintenanceMargin()).isEqualTo(positions.sum(Position::maintenanceMargin));
+    }
+
+    private void expectLargestHolders(Instrument instrument) {
+        for (Side side : List.of(Side.Buy, Side.Sell)) {
+            exchange.venue.everyAccount.stream()
+                    .filter(account -> account.perpetuals.byInstrument.containsKey(instrument.id)
+                            && account.position(instrument).opposite(side) > 0)
+                    .min(Comparator.<Account>comparingLong(
+                                    account -> -account.position(instrument).opposite(side))
+                            .thenComparingInt(account -> account.id))
+                    .ifPresent(largest -> assertThat(instrument.largestHolders.reducedBy(side))
+                            .isSameAs(largest));
+        }
     }
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
