@@ -13,6 +13,8 @@ public final class ShedReasons {
             RejectReason.RateLimit,
             // For want of price feeds or a risk replica.
             RejectReason.StaleIndex,
+            RejectReason.NoPriceQuorum,
+            RejectReason.NoRiskReplica,
             // For want of disk or memory.
             RejectReason.DisksLow,
             RejectReason.DisksFull,
