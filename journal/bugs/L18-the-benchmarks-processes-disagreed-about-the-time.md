@@ -1,6 +1,6 @@
 # L18: The benchmark's processes disagreed about the time
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a full build, in which `BenchTest` failed.
 
@@ -15,13 +15,11 @@ We infer that the wall clock then stepped, so that the load, which started later
 
 ## Fix
 
-`meridian bench` and `meridian chaos` set their clock again as each run begins.
+`meridian bench` and `meridian chaos` set their clock again as each run begins, and hand its offset to each load process that they start. All then count from the machine's monotonic clock, which no step moves.
+A load process on another machine still goes by that machine's wall clock.
 
 ## Test
 
 `RunClockTest.aStepOfTheWallClockBeforeARunDoesNotMatter` fails without this. A test may not set the machine's clock, so it puts its own `RunClock` an hour back, which is what a step forward does to a running process.
 It then compares that clock with a new process's.
-
-## Still open
-
-A step of the wall clock while a benchmark is starting its processes can still make it report a late load (`RunClockTest.norDoesOneWhileItStartsItsProcesses`).
+`norDoesOneWhileItStartsItsProcesses` makes the step after the run has begun. It was kept as an expected failure until the offset was handed on.

@@ -20,9 +20,12 @@ Each file was read in its own way. `passwords` was written as plain lines, but r
 `TextFile` reads all of them as UTF-8, drops the mark, and names any other encoding as the cause. We do not guess at encodings. Hosts and paths are checked where they are read,
 and the refusal gives the node and the key. `passwords` is read as the lines that it is written as, and a line of another form is refused by its number.
 
+The benchmark's files are read in the same way. A workload with `sessions = 2.500` ran with two sessions, because the fraction was dropped. A count or a rate with three digits after a point is now refused as ambiguous,
+and so is any other count with a fraction. The files for `--faults` and `--outages` share one reader, which allows comments and any kind of blank. An outage in milliseconds used to overflow into some other time, and is now refused.
+
 ## Test
 
-`ClusterFileTest` and `venue.PasswordsTest`. Five of the latter's nine cases failed without the fix.
+`ClusterFileTest` and `venue.PasswordsTest`. Five of the latter's nine cases failed without the fix. For the benchmark they are `WorkloadFileTest`, `OutsideFaultsTest` and `DeclaredOutagesTest`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ record Sizing(Workload workload, int cores, boolean tls) {
     /** About two thirds of what its thread can carry: queues in the generator would be charged to the venue. */
     private static final int RATE_PER_LOAD_SHARE = 37_500;
 
-    /** A thread's writes take the same time however few requests they carry, so more threads would only make more of them (journal/246). */
+    /** A thread's writes take the same time however few requests they carry, so more threads would only make more of them (journal/250). */
     private static final int MAKERS_RATE_PER_LOAD_SHARE = 250_000;
 
     private static final int CORES_PER_LOAD_SHARE = 2;

@@ -1,12 +1,9 @@
 package meridian.harness.fault;
 
-import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.operator.OperatorException;
-import meridian.platform.config.TextFile;
 import meridian.reference.check.Evidence.Outage;
 
 /**
@@ -16,37 +13,40 @@ import meridian.reference.check.Evidence.Outage;
  * @param file null if there are none
  */
 public record DeclaredOutages(Path file) {
-    public List<Outage> read() throws IOException {
-        return lines().filter(words -> words.length == 2)
-                .map(DeclaredOutages::time)
-                .toList();
+    public List<Outage> read() {
+        return lines().filter(words -> words.size() == 2).map(this::time).toList();
     }
 
     /** A line that also names a node is no outage. It excuses only that node's own lag. */
-    List<Absence> absences() throws IOException {
-        return lines().filter(words -> words.length == 3)
-                .map(words -> new Absence(words[2], time(words)))
-                .toList();
+    List<Absence> absences() {
+        return lines().filter(words -> words.size() != 2).map(this::absence).toList();
     }
 
-    private Stream<String[]> lines() throws IOException {
-        return file == null
-                ? Stream.empty()
-                : TextFile.read(file).lines().filter(line -> !line.isBlank()).map(this::words);
+    private Stream<List<String>> lines() {
+        return file == null ? Stream.empty() : TimesFile.read(file).stream();
     }
 
-    private String[] words(String line) {
-        if (!line.matches("\\s*[0-9]+(\\.[0-9]+)?\\s+[0-9]+(\\.[0-9]+)?(\\s+\\S+)?\\s*")) {
-            throw new OperatorException(file + ": '" + line + "' is not two times in seconds, and perhaps a node");
+    private Absence absence(List<String> words) {
+        if (words.size() != 3) {
+            throw refusal(words, "it needs two times, and may have a node after them");
         }
-        return line.strip().split("\\s+");
+        return new Absence(words.get(2), time(words));
     }
 
-    private static Outage time(String[] words) {
-        return new Outage(nanos(words[0]), nanos(words[1]));
+    private Outage time(List<String> words) {
+        try {
+            long fromNanos = TimesFile.nanos(words.get(0));
+            long toNanos = TimesFile.nanos(words.get(1));
+            if (toNanos < fromNanos) {
+                throw new OperatorException("it ends before it begins");
+            }
+            return new Outage(fromNanos, toNanos);
+        } catch (OperatorException e) {
+            throw refusal(words, e.getMessage());
+        }
     }
 
-    static long nanos(String seconds) {
-        return new BigDecimal(seconds).movePointRight(9).longValue();
+    private OperatorException refusal(List<String> words, String cause) {
+        return new OperatorException(file + ", in '" + String.join(" ", words) + "': " + cause);
     }
 }

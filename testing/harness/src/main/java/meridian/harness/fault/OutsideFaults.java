@@ -1,6 +1,5 @@
 package meridian.harness.fault;
 
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.stream.IntStream;
 import meridian.harness.watch.Findings;
 import meridian.harness.workload.Fault;
 import meridian.operator.OperatorException;
-import meridian.platform.config.TextFile;
 
 /** A workload's faults as somebody else made them. The file has one time for each, and the earliest goes to the fault that was due first. */
 record OutsideFaults(Path file, long startNanos, long endNanos) {
@@ -36,11 +34,9 @@ record OutsideFaults(Path file, long startNanos, long endNanos) {
 
     private List<Long> read(int faults) {
         List<Long> times = new ArrayList<>();
-        for (String line : lines()) {
-            if (!line.matches("[0-9]{1,10}(\\.[0-9]+)?")) {
-                throw new OperatorException("'" + line + "' is not a time in seconds since the Unix epoch");
-            }
-            long nanos = DeclaredOutages.nanos(line);
+        for (List<String> words : TimesFile.read(file)) {
+            String line = String.join(" ", words);
+            long nanos = TimesFile.nanos(line);
             if (nanos < startNanos || nanos > endNanos) {
                 throw new OperatorException(line + " is outside the phases, which ran from " + seconds(startNanos)
                         + " to " + seconds(endNanos));
@@ -52,18 +48,6 @@ record OutsideFaults(Path file, long startNanos, long endNanos) {
                     "it has " + times.size() + " times, and the workload has " + faults + " faults");
         }
         return times.stream().sorted().toList();
-    }
-
-    private List<String> lines() {
-        try {
-            return TextFile.read(file)
-                    .lines()
-                    .map(line -> line.replaceFirst("#.*", "").strip())
-                    .filter(line -> !line.isEmpty())
-                    .toList();
-        } catch (IOException e) {
-            throw new OperatorException(e.getMessage(), e);
-        }
     }
 
     static String seconds(long nanos) {

@@ -32,6 +32,7 @@ public record Phase(
         arrivals = arrivals == null ? Arrivals.POISSON : arrivals;
         restingShare = restingShare == null ? 1 : restingShare;
         require(seconds > 0, "seconds must be above 0");
+        require(Double.isFinite(seconds + rate), "seconds and rate must be finite numbers");
         require(rate >= 0, "rate cannot be negative");
         require(
                 arrivals == Arrivals.POISSON || burstPeriodMs > 0 && burstMs >= 0 && burstMs <= burstPeriodMs,

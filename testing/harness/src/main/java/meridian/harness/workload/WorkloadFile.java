@@ -26,6 +26,7 @@ public final class WorkloadFile {
 
     /** @throws WorkloadException if a key is unknown or a value makes no sense */
     public static Workload parse(String toml) {
+        TypedCounts.check(toml);
         try {
             return TOML.readValue(toml, Workload.class);
         } catch (UnrecognizedPropertyException e) {

@@ -44,6 +44,10 @@ class WorkloadFileTest {
             mass_cancel         | mass_cancels        | phase, number 1, mix, mass_cancels: unknown key
             for_s               | for_seconds         | fault, number 1, for_seconds: unknown key
             sessions = 2000     | sessions = 0        | sessions must be from 1
+            sessions = 2000     | sessions = 2.500    | sessions = 2.500 is ambiguous; if the point groups thousands, write 2_500
+            sessions = 2000     | sessions = 2.000    | write 2_000
+            sessions = 2000     | sessions = 2.5      | sessions = 2.5 is not a whole number
+            sweep_levels = 2    | rate = 300.000      | rate = 300.000 is ambiguous
             "kill"              | "explode"           | fault, number 1, action
             "kill"              | "roll"              | roll cannot have the target leader
             "poisson"           | "bursts"            | bursts need burst_period_ms
@@ -79,6 +83,13 @@ class WorkloadFileTest {
         assertThatThrownBy(() -> WorkloadFile.parse(toml))
                 .isInstanceOf(WorkloadException.class)
                 .hasMessageContaining(complaint);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2_000", "2000.0", "2e3", "2.000e3", "2000 # 2.000 sessions = 2.000"})
+    void aCountIsReadByItsValue(String typed) throws IOException {
+        assertThat(WorkloadFile.parse(spot().replace("sessions = 2000", "sessions = " + typed)))
+                .isEqualTo(WorkloadFile.parse(spot()));
     }
 
     private static String spot() throws IOException {
