@@ -6,7 +6,8 @@
 Each line of input is `buy|sell INSTRUMENT PRICE QUANTITY`, in the instrument's integer units, `cancel ORDER_REF`, or
 `cancel-all INSTRUMENT`, where 0 means every instrument.
 Responses are printed as they are read. If a gateway fails, the client moves on and its request still executes once.
-If another client has sent requests in the same session meanwhile, this one stops with an error.
+If another client has sent requests in the same session meanwhile, this one stops with an error. So it does
+if the venue has lost a response that it has printed, as after a restore from a backup.
 """
 
 import collections
@@ -19,6 +20,7 @@ import time
 
 PATIENCE_S = 0.7
 ORDER_LIFETIME_NS = 1_500_000_000
+NEW_ORDER = 1
 FATAL_NOTICES = {"not_authorized", "gone", "in_the_future", "protocol_error", "skipped_id"}
 RESPONSES = {  # The fields that follow sequence, time and client order ID.
     100: ("LoggedIn", "<qii", "nextClientOrderId accountId epoch"),
@@ -48,7 +50,8 @@ class Session:
 
     def __init__(self, gateways, session_id, password):
         self.gateways = collections.deque(gateways)  # The next to try comes first.
-        self.login = f"{session_id:<6}{password:<10}{'':>10}"
+        self.login = f"{session_id:<6}{password:<10}"
+        self.timeline = ""  # Of the responses so far. The venue refuses a login if it has lost any of them.
         self.connection = None
         self.gateway = None
         self.asks_others = False  # Whether the gateway has said that its trouble may be its own.
@@ -64,7 +67,7 @@ class Session:
     def place(self, side, instrument, price, quantity):
         deadline = time.monotonic_ns() + self.venue_offset_ns + ORDER_LIFETIME_NS
         limit, good_till_cancel = 1, 1
-        self.request(1, struct.pack("<qhBBBBBqq", deadline, instrument, side, limit, good_till_cancel, 0, 0, price, quantity))
+        self.request(NEW_ORDER, struct.pack("<qhBBBBBqq", deadline, instrument, side, limit, good_till_cancel, 0, 0, price, quantity))
 
     def cancel(self, order_ref):
         self.request(2, struct.pack("<q", order_ref))
@@ -73,13 +76,14 @@ class Session:
         self.request(4, struct.pack("<h", instrument))
 
     def request(self, template, fields):
-        request_id = self.next_id
+        request_id, timeline = self.next_id, self.timeline
         self.request_ns = time.monotonic_ns()
         message = struct.pack("<HHHHq", 8 + len(fields), template, 7, 1, request_id) + fields
 
         def send_if_missing():
             if self.next_id == request_id:
-                self.send(b"U" + message)
+                expired = template == NEW_ORDER and timeline != self.timeline  # No deadline outlives its timeline.
+                self.send(b"U" + (message[:16] + struct.pack("<q", 1) + message[24:] if expired else message))
             while self.next_id == request_id:
                 self.receive()
 
@@ -105,7 +109,7 @@ class Session:
         self.gateways.rotate(-1)
         self.connection = socket.create_connection(self.gateway, PATIENCE_S)
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.send(f"L{self.login}{self.next_response:>20}".encode())
+        self.send(f"L{self.login}{self.timeline:>10}{self.next_response:>20}".encode())
         while self.receive() != ("LoggedIn", self.epoch):
             pass
 
@@ -125,6 +129,7 @@ class Session:
         packet = self.read(struct.unpack(">H", self.read(2))[0])
         kind, payload = packet[:1], packet[1:]
         if kind == b"A":
+            self.timeline = payload[:10].decode().strip()
             self.next_response = int(payload[10:])
         elif kind == b"+":
             code, number, text = payload.decode().split(" ", 2)

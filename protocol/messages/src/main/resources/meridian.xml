@@ -182,6 +182,7 @@
       <validValue name="AlreadySubscribed">5</validValue>
       <validValue name="NoLongerRetained">6</validValue>
       <validValue name="Behind">7</validValue>
+      <validValue name="HistoryLost">8</validValue>
     </enum>
   </types>
 
@@ -391,6 +392,8 @@
     <field name="gatewayId" id="1" type="int16"/>
     <field name="gatewayIncarnation" id="2" type="int32"/>
     <field name="token" id="3" type="int64"/>
+    <field name="timelineId" id="4" type="int64" sinceVersion="3"/>
+    <field name="firstResponse" id="5" type="int64" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="Genesis" id="61">
     <field name="rules" id="1" type="uint8"/>
@@ -454,6 +457,8 @@
     <field name="gatewayIncarnation" id="2" type="int32"/>
     <field name="token" id="3" type="int64"/>
     <field name="passwordMark" id="4" type="int64"/>
+    <field name="timelineId" id="5" type="int64" sinceVersion="3"/>
+    <field name="firstResponse" id="6" type="int64" sinceVersion="3"/>
   </sbe:message>
   <!-- The first record of a timeline, which only the sequencers can write. Its parent ends with the record before. -->
   <sbe:message name="TimelineStarted" id="69" sinceVersion="3">
@@ -681,6 +686,7 @@
     <field name="instrumentId" id="1" type="int16"/>
     <field name="view" id="2" type="BookView"/>
     <field name="fromNumber" id="3" type="int64"/>
+    <field name="timeline" id="4" type="int64" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="Unsubscribe" id="201">
     <field name="instrumentId" id="1" type="int16"/>
@@ -754,6 +760,12 @@
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
     <field name="sessionId" id="3" type="int32"/>
+  </sbe:message>
+
+  <!-- From a replica to its front ends, ahead of the output of a new timeline. Clients never see it. -->
+  <sbe:message name="TimelineEnded" id="71" sinceVersion="3">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
   </sbe:message>
 
   <!-- From a replica to its own gateway role, ahead of the output of a login. It never leaves the process. -->

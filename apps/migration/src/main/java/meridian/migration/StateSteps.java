@@ -20,6 +20,7 @@ final class StateSteps {
         addTransferContents(state);
         addFreezesAndOrdersOnly(state);
         declareFeeds(state);
+        addStreamEnds(state);
         state.add("riskWatch", "seenNanos", "calledAccounts");
     }
 
@@ -81,6 +82,15 @@ final class StateSteps {
                 .row(1)
                 .set("active", ClusterVersions.FIRST)
                 .set("finalised", ClusterVersions.FIRST);
+    }
+
+    /** A first response of 0 says that any may have been sent, so the first timeline records where each stream ended. */
+    private static void addStreamEnds(Tables state) {
+        state.get("session").addColumn("outdated");
+        state.get("login").addColumn("firstSentInTimeline");
+        for (String table : new String[] {"responseEnds", "feedEnds"}) {
+            state.add(table, "beforeTimeline0", "beforeTimeline1", "beforeTimeline2", "beforeTimeline3", "lastNumber0", "lastNumber1", "lastNumber2", "lastNumber3");
+        }
     }
 
     /** The first leader after the migration begins the first one. */

@@ -5,11 +5,24 @@ package meridian.client;
  * find out, log in again and resume from the last response handled.
  */
 public final class SessionException extends RuntimeException {
+    private final boolean historyLost;
+
     public SessionException(String message) {
+        this(message, false);
+    }
+
+    SessionException(String message, boolean historyLost) {
         super(message);
+        this.historyLost = historyLost;
     }
 
     public SessionException(String message, Throwable cause) {
         super(message, cause);
+        historyLost = cause instanceof SessionException ending && ending.historyLost;
+    }
+
+    /** Whether responses that the program has handled are no longer in the venue's history. It must reconcile, and cannot resume. */
+    public boolean isHistoryLost() {
+        return historyLost;
     }
 }

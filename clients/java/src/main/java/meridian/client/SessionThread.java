@@ -1,5 +1,6 @@
 package meridian.client;
 
+import meridian.protocol.soup.Notice;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,6 +60,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private volatile SessionException ending;
     private volatile String trouble = "no gateway has answered";
     private volatile int accountId;
+    private boolean historyLost;
 
     SessionThread(SessionConfig config, Duration loginTimeout, Consumer<Response> responses) {
         this.config = config;
@@ -215,8 +217,13 @@ final class SessionThread implements SessionListener, AutoCloseable {
     }
 
     @Override
+    public void onNotice(Notice notice) {
+        historyLost |= notice.code() == Notice.Code.HISTORY_LOST;
+    }
+
+    @Override
     public void onFailed(String reason) {
-        ending = new SessionException("session " + config.sessionId() + ": " + reason);
+        ending = new SessionException("session " + config.sessionId() + ": " + reason, historyLost);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package meridian.delivery;
 
+import meridian.protocol.StreamHistory;
 import meridian.platform.LoginTickets;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
@@ -14,6 +15,7 @@ import org.agrona.MutableDirectBuffer;
  * @param lastResponse its number; from a replica for drop copy, that of the last message of the firm's stream
  * @param ticket lets the front end that asked replace this epoch, if the claim is admitted
  * @param passwordMark of the credential that admitted it, or 0
+ * @param responses which of them clients can have been sent
  */
 public record LoginVerdict(
         Access access,
@@ -25,8 +27,10 @@ public record LoginVerdict(
         long lastResponse,
         long ticket,
         long passwordMark,
-        int ordersPerSecond) {
-    public static final int BYTES = 44;
+        int ordersPerSecond,
+        long timelineId,
+        StreamHistory responses) {
+    public static final int BYTES = 52 + StreamHistory.BYTES;
 
     private static final int CURRENT = 1;
     private static final int KIND = 2;
@@ -37,6 +41,8 @@ public record LoginVerdict(
     private static final int TICKET = 24;
     private static final int ORDERS_PER_SECOND = 32;
     private static final int PASSWORD_MARK = 36;
+    private static final int TIMELINE = 44;
+    private static final int RESPONSES = 52;
 
     public enum Access {
         ADMITTED,
@@ -45,7 +51,7 @@ public record LoginVerdict(
     }
 
     public static LoginVerdict refusal(Access access, boolean current) {
-        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE, 0, 0);
+        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE, 0, 0, 0, StreamHistory.NONE);
     }
 
     public boolean admits() {
@@ -63,7 +69,7 @@ public record LoginVerdict(
                 bytes.getLong(offset + LAST_RESPONSE),
                 bytes.getLong(offset + TICKET),
                 bytes.getLong(offset + PASSWORD_MARK),
-                bytes.getInt(offset + ORDERS_PER_SECOND));
+                bytes.getInt(offset + ORDERS_PER_SECOND), bytes.getLong(offset + TIMELINE), StreamHistory.decode(bytes, offset + RESPONSES));
     }
 
     public void encode(MutableDirectBuffer bytes, int offset) {
@@ -77,5 +83,7 @@ public record LoginVerdict(
         bytes.putLong(offset + TICKET, ticket);
         bytes.putLong(offset + PASSWORD_MARK, passwordMark);
         bytes.putInt(offset + ORDERS_PER_SECOND, ordersPerSecond);
+        bytes.putLong(offset + TIMELINE, timelineId);
+        responses.encode(bytes, offset + RESPONSES);
     }
 }

@@ -66,7 +66,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         this.admin = Administration.of(state, margin, trading, output);
         this.requests = new Requests(input, state, trading, admin, output.responses());
         this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations());
-        this.timelineChange = new TimelineChange(input, state, trading, admin.firms());
+        this.timelineChange = new TimelineChange(input, state, trading, admin);
     }
 
     public static int newestRules() {

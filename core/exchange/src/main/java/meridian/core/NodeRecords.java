@@ -62,9 +62,10 @@ final class NodeRecords {
 
     void onLogin(int session) {
         if (input.isWhole(LoginDecoder.TEMPLATE_ID, LoginDecoder.BLOCK_LENGTH)) {
-            admin.members().onLogin(session, login, true);
+            admin.members().onLogin(session, login, true, login.timelineId(), login.firstResponse());
         } else if (input.isWhole(ProvenLoginDecoder.TEMPLATE_ID, ProvenLoginDecoder.BLOCK_LENGTH)) {
-            admin.members().onLogin(session, login, admin.members().hasPassword(session, proven.passwordMark()));
+            boolean passwordStands = admin.members().hasPassword(session, proven.passwordMark());
+            admin.members().onLogin(session, login, passwordStands, proven.timelineId(), proven.firstResponse());
         } else {
             refuse();
         }

@@ -182,6 +182,9 @@ final class Requests {
 
     private RejectReason dispatch(long clientOrderId) {
         RejectReason refusal = checkForm();
+        if (refusal == null && session.isOutdated() && input.observedAt() != 0) {
+            return RejectReason.StaleIndex;
+        }
         return refusal != null
                 ? refusal
                 : templates[input.templateId()].handler().on(clientOrderId);

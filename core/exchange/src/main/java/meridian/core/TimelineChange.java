@@ -1,6 +1,6 @@
 package meridian.core;
 
-import meridian.core.admin.ClearingFirms;
+import meridian.core.admin.Administration;
 import meridian.core.state.State;
 import meridian.core.trading.Trading;
 import meridian.core.wire.Input;
@@ -17,14 +17,14 @@ final class TimelineChange {
     private final Input input;
     private final State state;
     private final Trading trading;
-    private final ClearingFirms firms;
+    private final Administration admin;
     private final TimelineStartedDecoder started;
 
-    TimelineChange(Input input, State state, Trading trading, ClearingFirms firms) {
+    TimelineChange(Input input, State state, Trading trading, Administration admin) {
+        this.admin = admin;
         this.input = input;
         this.state = state;
         this.trading = trading;
-        this.firms = firms;
         started = input.bind(new TimelineStartedDecoder()::wrap);
     }
 
@@ -39,7 +39,9 @@ final class TimelineChange {
 
     /** Everything that ends with a timeline ends here. */
     private void onTimelineStarted() {
+        admin.members().onTimelineStarted();
+        state.instruments.forEach(id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
-        firms.onTimelineStarted();
+        admin.firms().onTimelineStarted();
     }
 }

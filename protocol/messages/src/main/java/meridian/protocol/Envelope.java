@@ -22,6 +22,9 @@ public final class Envelope {
     public static final int MAX_REQUEST_BYTES = 1024;
     public static final int MIN_RESPONSE_BYTES = HEADER_BYTES + DoneDecoder.BLOCK_LENGTH;
 
+    /** The deadline, or the time of observation, of a request that was made in an earlier timeline. */
+    public static final long EXPIRED = 1;
+
     private static final int DEADLINE_OFFSET = HEADER_BYTES + NewOrderDecoder.deadlineEncodingOffset();
     private static final int SHED_BYTES = HEADER_BYTES + ShedEncoder.BLOCK_LENGTH;
     private static final long SHED_HEADER = ShedEncoder.BLOCK_LENGTH
@@ -90,15 +93,34 @@ public final class Envelope {
 
     /** Gives an index price or a listing the time at which its price was observed, unless it has one. */
     public static void stampObservation(MutableDirectBuffer request, int offset, int length, long venueNanos) {
+        int field = observationField(request, offset, length);
+        if (field != 0 && request.getLong(offset + field) == 0) {
+            request.putLong(offset + field, venueNanos, LITTLE_ENDIAN);
+        }
+    }
+
+    /** 0 if it has none. */
+    public static long observedAt(DirectBuffer request, int offset, int length) {
+        int field = observationField(request, offset, length);
+        return field == 0 ? 0 : request.getLong(offset + field, LITTLE_ENDIAN);
+    }
+
+    /** Sets its deadline or its time of observation, if it takes either, to {@link #EXPIRED}. */
+    public static void expire(MutableDirectBuffer request, int offset, int length) {
+        int field = takesDeadline(request, offset, length) ? DEADLINE_OFFSET : observationField(request, offset, length);
+        if (field != 0) {
+            request.putLong(offset + field, EXPIRED, LITTLE_ENDIAN);
+        }
+    }
+
+    private static int observationField(DirectBuffer request, int offset, int length) {
         int field = HEADER_BYTES
                 + switch (templateId(request, offset)) {
                     case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
                     case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.observedAtEncodingOffset();
                     default -> length;
                 };
-        if (length >= field + Long.BYTES && request.getLong(offset + field) == 0) {
-            request.putLong(offset + field, venueNanos, LITTLE_ENDIAN);
-        }
+        return length >= field + Long.BYTES ? field : 0;
     }
 
     public static long sequence(DirectBuffer response, int offset) {

@@ -1,5 +1,6 @@
 package meridian.gateway;
 
+import meridian.protocol.sbe.TimelineEndedDecoder;
 import java.util.Arrays;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
@@ -56,12 +57,18 @@ final class ResponseRouter implements Role {
 
     @Override
     public void onOutput(Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
+        int templateId = Envelope.templateId(message, offset);
+        if (templateId == TimelineEndedDecoder.TEMPLATE_ID) {
+            if (frontEnds != null) {
+                frontEnds.outlets().sendToAll(sessionId, number, message, offset, length);
+            }
+            return;
+        }
         if (sessionId == Channel.ACCESS_KEY) {
             startOfNextLogin =
                     madeBy.wrapAndApplyHeader(message, offset, header).gatewayIncarnation();
             return;
         }
-        int templateId = Envelope.templateId(message, offset);
         waste.onResponse(sessionId, templateId, message, offset);
         lostOrders.onResponse(sessionId, templateId, message, offset);
         if (templateId == LoggedOutDecoder.TEMPLATE_ID && sessionId < desksBySession.length) {

@@ -1,5 +1,6 @@
 package meridian.marketdata;
 
+import meridian.delivery.topics.FeedHistory;
 import meridian.core.Core;
 import meridian.delivery.Question;
 import meridian.delivery.topics.BookRange;
@@ -51,6 +52,11 @@ final class Publisher implements Role {
     private void onQuestion(Question question) {
         if (question.topic() == FeedNumbers.TOPIC) {
             looks.add(question, FEED_NUMBERS_MICROS, Publisher::feedNumbers, FeedNumbers::encode);
+            return;
+        }
+        if (question.topic() == FeedHistory.TOPIC) {
+            int instrumentId = FeedHistory.instrumentId(question.body());
+            looks.add(question, 1, core -> core.control().feedHistory(instrumentId), FeedHistory::answer);
             return;
         }
         BookRange range = BookRange.decode(question.body());

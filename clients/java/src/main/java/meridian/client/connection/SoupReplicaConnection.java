@@ -1,5 +1,8 @@
 package meridian.client.connection;
 
+import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.LoginAccepted;
+import meridian.protocol.TimelineName;
 import java.net.InetSocketAddress;
 import java.util.List;
 import meridian.platform.Clock;
@@ -21,6 +24,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
     private final DirectBuffer login;
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private long timeline;
 
     protected SoupReplicaConnection(
             ClientNetwork network,
@@ -64,13 +68,28 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
         if (type == Soup.SEQUENCED_DATA && length > Envelope.HEADER_BYTES) {
             onMessage(Envelope.templateId(packet, offset + 1), packet, offset + 1, length - 1);
         } else if (type == Soup.LOGIN_ACCEPTED) {
-            resume();
-            onLoggedIn();
+            onAccepted(packet, offset, length);
         } else if (type == Soup.DEBUG) {
             onNotice(Notice.decode(packet, offset, length));
         } else if (type != Soup.SERVER_HEARTBEAT) {
             moveOn("a packet has an unexpected type");
         }
+    }
+
+    private void onAccepted(DirectBuffer packet, int offset, int length) {
+        try {
+            timeline = TimelineName.parse(LoginAccepted.decode(packet, offset, length).session());
+        } catch (MalformedPacketException e) {
+            moveOn(e.getMessage());
+            return;
+        }
+        resume();
+        onLoggedIn();
+    }
+
+    /** The {@link TimelineName} of the newest connection. */
+    protected final long connectedTimeline() {
+        return timeline;
     }
 
     private void onNotice(Notice notice) {

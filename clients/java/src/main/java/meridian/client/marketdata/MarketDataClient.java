@@ -1,5 +1,6 @@
 package meridian.client.marketdata;
 
+import meridian.protocol.TimelineName;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.net.InetSocketAddress;
@@ -38,8 +39,11 @@ public final class MarketDataClient extends SoupReplicaConnection {
     private static final class Subscription {
         final BookView view;
         long next;
+        /** In which that number was last accepted. */
+        long timeline;
 
-        Subscription(BookView view, long next) {
+        Subscription(BookView view, long next, long timeline) {
+            this.timeline = timeline;
             this.view = view;
             this.next = next;
         }
@@ -64,10 +68,15 @@ public final class MarketDataClient extends SoupReplicaConnection {
 
     /** @param fromNumber the first message wanted, or {@link #FROM_SNAPSHOT}; in the conflated view, the lowest number wanted */
     public void subscribe(int instrumentId, BookView view, long fromNumber) {
+        subscribe(instrumentId, view, fromNumber, "");
+    }
+
+    /** For a program that has restarted, and has kept {@link #nextNumber} and {@link #timeline}. */
+    public void subscribe(int instrumentId, BookView view, long fromNumber, String timeline) {
         if (instrumentId != (short) instrumentId || subscriptions.containsKey(instrumentId)) {
             throw new IllegalArgumentException("instrument " + instrumentId + " is out of range or subscribed to");
         }
-        Subscription subscription = new Subscription(view, fromNumber);
+        Subscription subscription = new Subscription(view, fromNumber, TimelineName.parse(TimelineName.requireValid(timeline)));
         subscriptions.put(instrumentId, subscription);
         if (connected()) {
             sendSubscribe(instrumentId, subscription);
@@ -85,6 +94,12 @@ public final class MarketDataClient extends SoupReplicaConnection {
     public long nextNumber(int instrumentId) {
         Subscription subscription = subscriptions.get(instrumentId);
         return subscription == null ? 0 : subscription.next;
+    }
+
+    /** The timeline that {@link #nextNumber} counts in, or an empty text if that is unknown. */
+    public String timeline(int instrumentId) {
+        Subscription subscription = subscriptions.get(instrumentId);
+        return subscription == null || subscription.timeline == TimelineName.NONE ? "" : TimelineName.format(subscription.timeline);
     }
 
     @Override
@@ -107,7 +122,9 @@ public final class MarketDataClient extends SoupReplicaConnection {
                     new SubscriptionRefusedDecoder().wrapAndApplyHeader(message, offset, new MessageHeaderDecoder());
             subscriptions.remove(instrumentId);
             listener.onRefused(instrumentId, refusal.reason(), refusal.oldestNumber());
-        } else if (templateId != SubscribedDecoder.TEMPLATE_ID) {
+        } else if (templateId == SubscribedDecoder.TEMPLATE_ID) {
+            subscription.timeline = connectedTimeline();
+        } else {
             if (advance(subscription, templateId, message, offset)) {
                 listener.onMessage(instrumentId, message, offset, length);
             } else {
@@ -146,6 +163,6 @@ public final class MarketDataClient extends SoupReplicaConnection {
         send(request(new SubscribeEncoder())
                 .instrumentId((short) instrumentId)
                 .view(subscription.view)
-                .fromNumber(subscription.next));
+                .fromNumber(subscription.next).timeline(subscription.timeline));
     }
 }

@@ -14,7 +14,7 @@ public interface MarketDataListener extends ConnectionListener {
      */
     void onMessage(int instrumentId, DirectBuffer message, int offset, int length);
 
-    /** The subscription has ended. After {@code NoLongerRetained}, subscribe again from a snapshot. */
+    /** The subscription has ended. After {@code NoLongerRetained} or {@code HistoryLost}, subscribe again from a snapshot. */
     default void onRefused(int instrumentId, RefusalReason reason, long oldestNumber) {}
 
     /** Every message as it came off the wire, before any check: for audit. */

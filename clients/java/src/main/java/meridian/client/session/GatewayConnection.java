@@ -237,6 +237,7 @@ final class GatewayConnection implements LinkHandler {
         }
         accepted = true;
         nextNumber = answer.nextNumber();
+        session.onAccepted(answer.session());
     }
 
     private void onResponse(DirectBuffer message, int offset, int length) throws MalformedPacketException {

@@ -31,7 +31,7 @@ final class Request {
         clientOrderId = id;
         madeNanos = nowNanos;
         packet.putLong(1 + Envelope.REQUEST_ID_OFFSET, id, LITTLE_ENDIAN);
-        Envelope.stampObservation(packet, 1, packetBytes - 1, venueTime.ofObservation(nowNanos, nowNanos));
+        Envelope.stampObservation(packet, 1, packetBytes - 1, venueTime.at(nowNanos));
         if (Envelope.lacksDeadline(packet, 1, packetBytes - 1)) {
             Envelope.setDeadline(packet, 1, venueTime.at(nowNanos) + OrderEntry.ORDER_LIFETIME_NANOS);
         }

@@ -1,5 +1,6 @@
 package meridian.client.session;
 
+import meridian.protocol.TimelineName;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
@@ -39,7 +40,6 @@ public final class Session implements Duty {
     private final SessionListener listener;
     private final RequestPool pool;
     private final Unanswered unanswered = new Unanswered();
-    private final VenueTime venueTime = new VenueTime();
     private final Rivalry rivalry = new Rivalry();
     private final ServerRota rota;
     private final Standby standby;
@@ -56,6 +56,11 @@ public final class Session implements Duty {
     private boolean making;
     /** Whether the newest {@code LoggedIn} among the responses so far began a connection on which we could send. */
     private boolean inOwnEpoch;
+
+    private VenueTime venueTime = new VenueTime();
+    private String timeline;
+    /** From the Login Accepted that names a new timeline until the login is complete. */
+    private boolean changingTimeline;
 
     private long nextResponse;
 
@@ -80,6 +85,7 @@ public final class Session implements Duty {
         rota = new ServerRota(config.gateways(), config.sessionId());
         standby = new Standby(rota, this::dial, config.sessionId());
         nextResponse = config.firstResponse();
+        timeline = config.timeline();
         connectNanos = cycleNanos = clock.nanoTime();
         window = new OrderWindow(cycleNanos);
     }
@@ -151,7 +157,7 @@ public final class Session implements Duty {
 
     /** The {@code observedAt} for a price that was seen at that moment of the local clock. There is one once it {@link #canSend}. */
     public long observedAt(long seenNanos) {
-        return venueTime.ofObservation(seenNanos, clock.nanoTime());
+        return venueTime.at(seenNanos);
     }
 
     /** Sends a copy of an earlier request, which the venue will drop. Does nothing if that is yet to be sent. */
@@ -223,7 +229,7 @@ public final class Session implements Duty {
 
     private void logIn(GatewayConnection next) {
         connection = next;
-        next.logIn(new LoginRequest(Integer.toString(config.sessionId()), config.password(), "", nextResponse));
+        next.logIn(new LoginRequest(Integer.toString(config.sessionId()), config.password(), timeline, nextResponse));
     }
 
     /**
@@ -309,6 +315,21 @@ public final class Session implements Duty {
         return listener;
     }
 
+    void onAccepted(String name) {
+        if (TimelineName.parse(name) != TimelineName.parse(timeline)) {
+            config.timelineListener().accept(name);
+            timeline = name;
+            changingTimeline = true;
+        }
+    }
+
+    /** Venue time may have missed part of the outage, so no time that was worked out before it means anything. */
+    private void forgetOldTimeline() {
+        changingTimeline = false;
+        venueTime = new VenueTime();
+        unanswered.forEach(request -> Envelope.expire(request.packet, 1, request.packetBytes - 1));
+    }
+
     void onResponse(long number, DirectBuffer message, int offset, int length, long nowNanos) {
         nextResponse = number + 1;
         long stampNanos = Envelope.timeNanos(message, offset);
@@ -334,6 +355,9 @@ public final class Session implements Duty {
             var loggedIn = new LoggedInDecoder().wrapAndApplyHeader(message, offset, new MessageHeaderDecoder());
             ownLogin = inOwnEpoch = loggedIn.epoch() == connection.epoch();
             if (ownLogin) {
+                if (changingTimeline) {
+                    forgetOldTimeline();
+                }
                 // It has waited behind all that was missed, but it was stamped before the epoch was told.
                 venueTime.stampedBefore(stampNanos, epochToldNanos);
                 firstMissingId = loggedIn.nextClientOrderId();

@@ -50,6 +50,12 @@ final class Unanswered {
         return admitted;
     }
 
+    void forEach(Consumer<Request> action) {
+        for (Request request = oldest; request != null; request = request.next) {
+            action.accept(request);
+        }
+    }
+
     void forEachInWindow(Consumer<Request> action) {
         for (Request request = oldest; request != firstInBacklog; request = request.next) {
             action.accept(request);

@@ -23,16 +23,6 @@ class VenueTimeTest {
         assertThat(time.at(63_000_000_000L)).isGreaterThan(62_900_000_000L);
     }
 
-    /** The outage took 110 s, and venue time counted 60 of them. */
-    @Test
-    void aPriceThatHasWaitedLooksAtLeastAsOldAsItIs() {
-        long second = 1_000_000_000;
-        time.stampedBefore(1_000 * second, 0);
-        time.stampedBefore(1_060 * second, 110 * second);
-
-        assertThat(time.ofObservation(60 * second, 110 * second)).isLessThanOrEqualTo(1_010 * second);
-    }
-
     @Test
     void anOutcomeCorrectsALocalClockThatRunsFast() {
         time.stampedBefore(1_000, 0);

@@ -1,5 +1,6 @@
 package meridian.replica.output;
 
+import meridian.protocol.sbe.TimelineEndedEncoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import meridian.core.Core;
@@ -36,6 +37,10 @@ public final class AccessWarnings {
             new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + LoginMadeByEncoder.BLOCK_LENGTH]);
     private final LoginMadeByEncoder madeBy =
             new LoginMadeByEncoder().wrapAndApplyHeader(notice, 0, new MessageHeaderEncoder());
+    private final UnsafeBuffer ending =
+            new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + TimelineEndedEncoder.BLOCK_LENGTH]);
+    private final TimelineEndedEncoder ended =
+            new TimelineEndedEncoder().wrapAndApplyHeader(ending, 0, new MessageHeaderEncoder());
     private final Core core;
     private final OutputHandler output;
 
@@ -59,6 +64,15 @@ public final class AccessWarnings {
         if (length >= START + Integer.BYTES) {
             madeBy.sequence(sequence).time(timeNanos).gatewayIncarnation(login.getInt(offset + START, LITTLE_ENDIAN));
             output.onOutput(Channel.RESPONSE, Channel.ACCESS_KEY, 0, notice, 0, notice.capacity());
+        }
+    }
+
+    /** The sequencers, as writer 0, write only to begin a timeline. Front ends then close every connection of the old one. */
+    public void beforeService(long sequence, long timeNanos, int writerId) {
+        if (writerId == 0 && core.control().started()) {
+            ended.sequence(sequence).time(timeNanos);
+            output.onOutput(Channel.RESPONSE, Channel.ACCESS_KEY, 0, ending, 0, ending.capacity());
+            output.onOutput(Channel.FEED, Channel.ACCESS_KEY, 0, ending, 0, ending.capacity());
         }
     }
 

@@ -1,5 +1,6 @@
 package meridian.replica.serve;
 
+import meridian.protocol.StreamHistory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -30,7 +31,7 @@ public final class FrontEnds {
     /** A desk refuses a login for good this long after it came, and the state must be no older than the login. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Found(SessionView session, long lastResponse) {}
+    private record Found(SessionView session, long lastResponse, long timelineId, StreamHistory responses) {}
 
     private final ReplicaContext replica;
     private final Channel channel;
@@ -81,7 +82,7 @@ public final class FrontEnds {
         replica.ask(
                 core -> {
                     SessionView session = core.session(claim.sessionId());
-                    return new Found(session, session == null ? 0 : core.lastNumber(counted, session.id()));
+                    return new Found(session, session == null ? 0 : core.lastNumber(counted, session.id()), core.control().timelineId(), core.control().responseHistory(claim.sessionId()));
                 },
                 found -> {
                     Result password = compare(question, claim, found.session(), () -> check(question, claim, then));
@@ -126,7 +127,7 @@ public final class FrontEnds {
                 authentic ? found.lastResponse() : 0,
                 access == Access.ADMITTED ? ticket(frontEndId, session, mark) : LoginTickets.NONE,
                 mark,
-                session.ordersPerSecond());
+                session.ordersPerSecond(), found.timelineId(), authentic ? found.responses() : StreamHistory.NONE);
     }
 
     private boolean isRecent() {

@@ -120,19 +120,6 @@ class VenueClockTest {
     }
 
     @Test
-    void aPriceSentDuringAnOutageTooLongToBelieveIsOldAfterIt() {
-        VenueClock clock = new VenueClock(RIGHT);
-        clock.onStamped(RIGHT - 2 * DAY);
-
-        clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
-
-        // The core takes a price that is within 5 s of venue time, and UnmeasuredOutageTest shows the latest time that
-        // a feed gives one.
-        long latestObservation = RIGHT - 2 * DAY + OrderEntry.LONGEST_GUESS_NANOS;
-        assertThat(clock.timeNanos(0)).isGreaterThan(latestObservation + 5 * SECOND);
-    }
-
-    @Test
     void nothingIsStampedAfterARestartUntilTheOutageHasBeenAllowedFor() {
         VenueClock clock = new VenueClock(RIGHT);
         clock.onStamped(RIGHT - 2 * DAY);

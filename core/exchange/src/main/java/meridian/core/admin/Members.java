@@ -1,5 +1,8 @@
 package meridian.core.admin;
 
+import meridian.core.state.StreamEnds;
+import meridian.core.state.Timelines;
+import meridian.protocol.StreamHistory;
 import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
@@ -38,6 +41,8 @@ public final class Members {
     private final Accounts accounts;
     private final Sessions sessions;
     private final Logins logins;
+    private final Timelines timelines;
+    private final StreamEnds responseEnds;
     private final Footprint footprint;
     private final Account account;
     private final Session session;
@@ -52,6 +57,8 @@ public final class Members {
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
+        this.timelines = state.timelines;
+        this.responseEnds = state.responseEnds;
         this.footprint = state.footprint;
         this.account = new Account(accounts);
         this.session = new Session(sessions);
@@ -129,6 +136,7 @@ public final class Members {
         session.setOrdersOnly(ordersOnly);
         request.getCredential(credential, 0, credential.length);
         logins.setCredential(sessionId, credential);
+        logins.setFirstSent(sessionId, timelines.current() == 0 ? 0 : StreamHistory.NOTHING_SENT);
         if (trader) {
             logins.addToAccount(account.firstSession(), sessionId);
         }
@@ -208,17 +216,34 @@ public final class Members {
         return session.find(sessionId) && PasswordMark.of(logins.credential(sessionId)) == mark;
     }
 
-    public void onLogin(int sessionId, LoginDecoder login, boolean passwordStands) {
+    /** @param timelineId the one in which the front end judged whether that first response may be asked for */
+    public void onLogin(int sessionId, LoginDecoder login, boolean passwordStands, long timelineId, long firstResponse) {
         if (session.find(sessionId)) {
             onLogout(sessionId);
             logins.logIn(sessionId, login.gatewayId(), login.gatewayIncarnation());
             responses.loggedIn(session, logins.epoch(sessionId), login.token());
+            session.setOutdated(timelineId != 0 && timelineId != timelines.currentId());
+            if (!session.isOutdated()) {
+                long first = firstResponse > 0 ? firstResponse : Long.MAX_VALUE;
+                logins.setFirstSent(
+                        sessionId, Math.min(logins.firstSent(sessionId), Math.min(first, session.lastResponseNumber())));
+            }
             session.setLocked(session.isDisabled() || !passwordStands);
             // The login has been numbered, so its epoch counts even if it raced with the operator.
             if (session.isLocked()) {
                 onLogout(sessionId);
             }
         }
+    }
+
+    public void onTimelineStarted() {
+        sessions.forEach(id -> {
+            session.moveTo(id).setOutdated(logins.isLoggedIn(logins.check(id)));
+            if (logins.firstSent(id) != StreamHistory.NOTHING_SENT) {
+                responseEnds.record(id, session.lastResponseNumber());
+                logins.setFirstSent(id, StreamHistory.NOTHING_SENT);
+            }
+        });
     }
 
     public void onLogout(int sessionId) {

@@ -18,7 +18,7 @@ public final class Footprint extends DenseTable {
 
     private static final long BALANCE_BYTES = 32;
     private static final long ACCOUNT_ID_BYTES = 128;
-    private static final long SESSION_ID_BYTES = 192;
+    private static final long SESSION_ID_BYTES = 256;
     /** A directory takes a slab for each asset or perpetual and this many accounts. */
     private static final int ACCOUNTS_PER_SLAB = 32_768;
 

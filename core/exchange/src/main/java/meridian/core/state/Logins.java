@@ -20,6 +20,7 @@ public final class Logins extends DenseTable {
     private static final Column REPORTS = LAYOUT.number("clearingReports");
     private static final Column SINCE_LAST_REPORT = LAYOUT.number("sinceLastReport");
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
+    private static final Column FIRST_SENT = LAYOUT.number("firstSentInTimeline");
 
     /** No part of the state: it tells those who read this copy when to look at a credential again. */
     private long credentialsSet;
@@ -70,6 +71,15 @@ public final class Logins extends DenseTable {
         set(session, EPOCH, epoch(session) + 1);
         set(session, GATEWAY, gatewayId);
         set(session, GATEWAY_INCARNATION, gatewayIncarnation);
+    }
+
+    /** The lowest response that a login has asked for in this timeline. */
+    public long firstSent(int session) {
+        return get(check(session), FIRST_SENT);
+    }
+
+    public void setFirstSent(int session, long response) {
+        set(check(session), FIRST_SENT, response);
     }
 
     public void logOut(int session) {

@@ -15,6 +15,7 @@ public final class Session extends Cursor {
     private static final Column DISABLED = LAYOUT.unsigned("disabled", Layout.FLAG_BITS);
     private static final Column LOCKED = LAYOUT.unsigned("locked", Layout.FLAG_BITS);
     private static final Column ORDERS_ONLY = LAYOUT.unsigned("ordersOnly", Layout.FLAG_BITS);
+    private static final Column OUTDATED = LAYOUT.unsigned("outdated", Layout.FLAG_BITS);
     private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
     private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
     private static final Column FIRM_BPS = LAYOUT.unsigned("firmBps", Short.SIZE);
@@ -131,6 +132,15 @@ public final class Session extends Cursor {
 
     public void setLocked(boolean locked) {
         set(LOCKED, locked);
+    }
+
+    /** Whether its login is from an earlier timeline, as the times in its requests then are. */
+    public boolean isOutdated() {
+        return is(OUTDATED);
+    }
+
+    public void setOutdated(boolean outdated) {
+        set(OUTDATED, outdated);
     }
 
     public int openOrders() {

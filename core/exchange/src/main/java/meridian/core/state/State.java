@@ -27,6 +27,8 @@ public final class State {
     public final Logins logins = store.add(new Logins(store));
     public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));
     public final Listeners listeners = new Listeners(accounts, sessions, logins);
+    public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
+    public final StreamEnds feedEnds = store.add(StreamEnds.named("feedEnds", store, timelines));
     /** Accounts whose equity may have changed, other than by the marks, since the cover was last worked out. */
     public final AccountSet changed = new AccountSet(store);
 

@@ -57,7 +57,7 @@ public final class OrderEntry {
 
     /** As for a replace, the ticket holds only the sender's session and account so far. */
     public RejectReason onNewOrder(Ticket ticket, long clientOrderId, OrderRequest request) {
-        if (isLate(request.deadline())) {
+        if (isLate(ticket, request.deadline())) {
             return RejectReason.DeadlinePassed;
         }
         Instrument instrument = instruments.find(request.instrumentId());
@@ -85,7 +85,7 @@ public final class OrderEntry {
     }
 
     public RejectReason onReplace(Ticket ticket, long clientOrderId, ReplaceRequest request) {
-        if (isLate(request.deadline())) {
+        if (isLate(ticket, request.deadline())) {
             return RejectReason.DeadlinePassed;
         }
         if (!ticket.pickUpOwn(request.orderRef())) {
@@ -142,8 +142,8 @@ public final class OrderEntry {
         return null;
     }
 
-    private boolean isLate(long deadlineNanos) {
-        return deadlineNanos != 0 && venue.nowNanos() > deadlineNanos;
+    private boolean isLate(Ticket ticket, long deadlineNanos) {
+        return deadlineNanos != 0 && (venue.nowNanos() > deadlineNanos || ticket.session.isOutdated());
     }
 
     /** A closing order stays near the mark, so that any healthy account can afford it. */

@@ -1,5 +1,7 @@
 package meridian.core.view;
 
+import meridian.protocol.TimelineName;
+import meridian.protocol.StreamHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +17,7 @@ import meridian.core.state.Version;
 
 /** What the sequence has said about the cluster so far. It follows the state. */
 public final class ControlView {
+    private final State state;
     private final Venue venue;
     private final Version version;
     private final Nodes nodes;
@@ -24,6 +27,7 @@ public final class ControlView {
     private final Instruments instruments;
 
     ControlView(State state) {
+        this.state = state;
         this.venue = state.venue;
         this.version = state.version;
         this.nodes = state.nodes;
@@ -62,6 +66,16 @@ public final class ControlView {
                 version.changedAt(),
                 version.refusedRecords(),
                 version.lastRefusedRecord());
+    }
+
+    public StreamHistory responseHistory(int sessionId) {
+        long firstSent = state.logins.exists(sessionId) ? state.logins.firstSent(sessionId) : 0;
+        return new StreamHistory(TimelineName.of(timelineId()), firstSent, state.responseEnds.of(sessionId));
+    }
+
+    /** Subscriptions are not sequenced, so any part of a feed may have been sent. */
+    public StreamHistory feedHistory(int instrumentId) {
+        return new StreamHistory(TimelineName.of(timelineId()), 0, state.feedEnds.of(instrumentId));
     }
 
     /** The version that new listings take. */

@@ -1,6 +1,7 @@
 package meridian.core.wire;
 
 import java.util.Arrays;
+import meridian.protocol.Envelope;
 import java.util.function.Function;
 import meridian.core.state.Version;
 import meridian.protocol.RecordKind;
@@ -62,6 +63,11 @@ public final class Input {
     /** Whether this is a message of that template whose block has at least that many bytes. */
     public boolean isWhole(int templateId, int length) {
         return isWellFramed() && templateId() == templateId && holds(length);
+    }
+
+    /** Is 0 for a request that has none. */
+    public long observedAt() {
+        return Envelope.observedAt(buffer, HEADER, length());
     }
 
     public boolean holds(int length) {

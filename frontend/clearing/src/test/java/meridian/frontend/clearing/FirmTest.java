@@ -1,5 +1,6 @@
 package meridian.frontend.clearing;
 
+import meridian.protocol.StreamHistory;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +54,6 @@ class FirmTest {
     private void giveTicket(long ticket) {
         firm.onAdmitted(
                 new LoginClaim(2, "secret"),
-                new LoginVerdict(Access.ADMITTED, true, SessionKind.Clearing, 0, 0, 0, 0, ticket, 0, 0));
+                new LoginVerdict(Access.ADMITTED, true, SessionKind.Clearing, 0, 0, 0, 0, ticket, 0, 0, 0, StreamHistory.NONE));
     }
 }

@@ -1,5 +1,8 @@
 package meridian.frontend.common;
 
+import meridian.protocol.soup.Notice;
+import meridian.protocol.sbe.TimelineEndedDecoder;
+import meridian.protocol.Envelope;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -78,7 +81,7 @@ public abstract class FrontEnd implements Duty {
     /** Certified output of the role's channel, in order. Clients are sent it later, between records. */
     protected void onOutput(int key, long number, DirectBuffer message, int offset, int length) {}
 
-    /** Output has been missed, and every client has been dropped. Forget whatever was built from the output before. */
+    /** Output has been missed or a timeline has ended, and every client has been dropped. Forget whatever was built from the output before. */
     protected void onGap() {}
 
     /** The role's own work in each cycle. */
@@ -201,6 +204,10 @@ public abstract class FrontEnd implements Duty {
         public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
             if (key != Channel.ACCESS_KEY) {
                 onOutput(key, number, message, offset, length);
+            } else if (Envelope.templateId(message, offset) == TimelineEndedDecoder.TEMPLATE_ID) {
+                connections.forEach(
+                        client -> client.drop(Notice.Code.TRY_AGAIN, "the venue has restarted; log in again and resume"));
+                onGap();
             } else {
                 int sessionId = accessChanging
                         .wrapAndApplyHeader(message, offset, header)

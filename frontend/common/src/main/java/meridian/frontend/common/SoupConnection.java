@@ -1,5 +1,6 @@
 package meridian.frontend.common;
 
+import meridian.protocol.TimelineName;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.delivery.LoginVerdict;
@@ -37,7 +38,6 @@ public abstract class SoupConnection extends ClientConnection {
     private static final DirectBuffer UNAVAILABLE = new Notice(Notice.Code.UNAVAILABLE, 0, "not up to date").encode();
     private static final DirectBuffer REJECTED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
     private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
-    private static final DirectBuffer ACCEPTED = new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode();
 
     private record Request(DirectBuffer bytes, long receivedNanos) {}
 
@@ -46,6 +46,8 @@ public abstract class SoupConnection extends ClientConnection {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private boolean accepted;
     private boolean scouting;
+    private String requestedSession;
+    private long timelineId;
 
     protected SoupConnection(FrontEnd frontEnd, Link link) {
         super(frontEnd, link);
@@ -64,16 +66,39 @@ public abstract class SoupConnection extends ClientConnection {
         return requests.element().receivedNanos();
     }
 
+    /** The {@link TimelineName} that the Login Request gave as its session. */
+    protected final long requestedTimeline() {
+        return TimelineName.parse(requestedSession);
+    }
+
+    /** That of all which this connection is sent. */
+    protected final long timeline() {
+        return TimelineName.of(timelineId);
+    }
+
+    protected final void tell(Notice notice) {
+        sendPacket(notice.encode());
+    }
+
     public final void send(Packets packets) {
         sendPackets(packets.bytes(), 0, packets.length());
     }
 
     protected final <D extends MessageDecoderFlyweight> D decode(D decoder, DirectBuffer request)
             throws MalformedPacketException {
-        if (request.capacity() < Envelope.HEADER_BYTES + decoder.sbeBlockLength()) {
+        return decode(decoder, request, decoder.sbeBlockLength());
+    }
+
+    /** The fields beyond the shortest block came later, and are 0 unless the request has them all. */
+    protected final <D extends MessageDecoderFlyweight> D decode(D decoder, DirectBuffer request, int shortestBlock)
+            throws MalformedPacketException {
+        int blockLength = request.capacity() - Envelope.HEADER_BYTES;
+        if (blockLength < shortestBlock) {
             throw new MalformedPacketException("a request is too short for its template");
         }
-        decoder.wrap(request, Envelope.HEADER_BYTES, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
+        UnsafeBuffer block = new UnsafeBuffer(new byte[decoder.sbeBlockLength()]);
+        block.putBytes(0, request, Envelope.HEADER_BYTES, blockLength < block.capacity() ? shortestBlock : block.capacity());
+        decoder.wrap(block, 0, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         return decoder;
     }
 
@@ -83,6 +108,7 @@ public abstract class SoupConnection extends ClientConnection {
         try {
             if (type == Soup.LOGIN_REQUEST && claim() == null) {
                 LoginRequest login = LoginRequest.decode(frame, offset, length);
+                requestedSession = login.session();
                 scouting = login.session().equals(LoginRequest.SCOUTING);
                 logIn(login.username(), login.password());
             } else if (type == Soup.CLIENT_HEARTBEAT && claim() == null) {
@@ -156,7 +182,8 @@ public abstract class SoupConnection extends ClientConnection {
         String whyNoPlace = takePlace();
         accepted = whyNoPlace == null;
         if (accepted) {
-            sendPacket(ACCEPTED);
+            timelineId = verdict.timelineId();
+            sendPacket(LoginAccepted.answering(requestedSession, timelineId, 1).encode());
         } else {
             reject(Notice.Code.TRY_AGAIN, whyNoPlace, NOT_AVAILABLE);
         }

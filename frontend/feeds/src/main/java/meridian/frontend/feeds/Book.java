@@ -1,5 +1,8 @@
 package meridian.frontend.feeds;
 
+import meridian.delivery.topics.FeedHistory;
+import meridian.delivery.ReplicaPair;
+import meridian.protocol.StreamHistory;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.frontend.common.SharedStream;
@@ -18,6 +21,8 @@ final class Book {
     private SharedStream levels;
     private long levelsFollowedAt;
     private boolean hasNews;
+    private boolean askedForHistory;
+    private StreamHistory history;
 
     Book(int instrumentId) {
         orders = new SharedStream(instrumentId, Packets::write);
@@ -25,6 +30,23 @@ final class Book {
 
     boolean isKnownToBeListed() {
         return orders.lastNumber() > 0;
+    }
+
+    /** Negative while it is unknown. */
+    long lastNumber() {
+        return orders.lastNumber();
+    }
+
+    /** Null until a replica has answered. It holds for as long as the timeline does, and so for this object's life. */
+    StreamHistory history(int instrumentId, ReplicaPair replicas) {
+        if (!askedForHistory) {
+            askedForHistory = true;
+            replicas.ask(
+                    FeedHistory.TOPIC,
+                    FeedHistory.question(instrumentId),
+                    (answer, offset, length) -> history = StreamHistory.decode(answer, offset));
+        }
+        return history;
     }
 
     void hasReached(long number) {

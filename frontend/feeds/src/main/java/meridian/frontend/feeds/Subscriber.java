@@ -1,5 +1,9 @@
 package meridian.frontend.feeds;
 
+import meridian.protocol.soup.Notice;
+import java.util.OptionalLong;
+import meridian.protocol.TimelineName;
+import meridian.protocol.StreamHistory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.frontend.common.SoupConnection;
@@ -43,7 +47,7 @@ final class Subscriber extends SoupConnection {
             return false;
         }
         boolean served = switch (templateId) {
-            case SubscribeDecoder.TEMPLATE_ID -> subscribe(decode(new SubscribeDecoder(), request));
+            case SubscribeDecoder.TEMPLATE_ID -> subscribe(decode(new SubscribeDecoder(), request, SubscribeDecoder.timelineEncodingOffset()));
             case UnsubscribeDecoder.TEMPLATE_ID -> unsubscribe(decode(new UnsubscribeDecoder(), request));
             default -> throw new MalformedPacketException("market data takes only Subscribe and Unsubscribe");
         };
@@ -114,7 +118,45 @@ final class Subscriber extends SoupConnection {
                 && !feeds.book(instrumentId).isKnownToBeListed()
                 && !feeds.isUpToDateAsOf(requestReceivedNanos())) {
             return false;
-        } else if (view == BookView.Conflated) {
+        } else {
+            long named = request.timeline() == TimelineName.NONE ? requestedTimeline() : request.timeline();
+            boolean mayHoldLostMessages = from > 1 && named != timeline();
+            return mayHoldLostMessages ? resume(instrumentId, view, from, named) : start(instrumentId, view, from);
+        }
+        return true;
+    }
+
+    /** For a subscriber whose numbers are from another timeline, or that does not say. */
+    private boolean resume(int instrumentId, BookView view, long from, long named) {
+        Book book = feeds.book(instrumentId);
+        if (named == TimelineName.NONE && from <= book.lastNumber() + 1) {
+            return start(instrumentId, view, from);
+        }
+        StreamHistory history = book.history(instrumentId, feeds.replicas());
+        if (history == null) {
+            return false;
+        }
+        boolean unnamedAndAhead = named == TimelineName.NONE && !history.ends().isEmpty();
+        OptionalLong lostAfter =
+                unnamedAndAhead ? OptionalLong.of(history.lastBeforeTimeline()) : history.lostAfter(named, from);
+        if (lostAfter.isEmpty()) {
+            return start(instrumentId, view, from);
+        }
+        if (book.lastNumber() < 0 || !feeds.isUpToDateAsOf(requestReceivedNanos())) {
+            return false; // The subscriber may only be ahead of this front end.
+        }
+        tell(new Notice(
+                Notice.Code.HISTORY_LOST,
+                lostAfter.getAsLong(),
+                "history was lost: the venue has no record of sending message " + (from - 1) + " of instrument "
+                        + instrumentId + ". Start again from a snapshot"));
+        // One that knows nothing of timelines knows how to recover from the older reason.
+        refuse(instrumentId, named == TimelineName.NONE ? RefusalReason.NoLongerRetained : RefusalReason.HistoryLost, 0);
+        return true;
+    }
+
+    private boolean start(int instrumentId, BookView view, long from) {
+        if (view == BookView.Conflated) {
             return subscribeConflated(instrumentId, from);
         } else if (from == 0) {
             return subscribeFromSnapshot(instrumentId, view);

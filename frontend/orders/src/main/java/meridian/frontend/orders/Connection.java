@@ -19,7 +19,7 @@ final class Connection {
     /** In units of 64 bytes. A client that waits for its login sends one heartbeat a second. */
     private static final int MOST_EARLY_CHATTER = 64;
 
-    /** Under TLS a client may wait for long, so that is its allowance for each such period. */
+    /** A login, or a scout under TLS, may wait for long, so that is its allowance for each such period. */
     private static final long CHATTER_PERIOD_NANOS = SECONDS.toNanos(5);
 
     private static final int MOST_CHATTER_OF_A_STANDBY = 4;
@@ -38,6 +38,7 @@ final class Connection {
     private boolean loginRequested;
     private boolean runsTheVenue;
     private boolean isOperator;
+    private boolean resumesAnEarlierTimeline;
     private boolean accepted;
     private boolean closed;
     private boolean unflushed;
@@ -106,7 +107,7 @@ final class Connection {
 
     /** Counts a heartbeat or debug packet from a client that has not been accepted. */
     boolean toleratesChatter(int units) {
-        if (connections.areEncrypted() && heardNanos - chatterSinceNanos >= CHATTER_PERIOD_NANOS) {
+        if (heardNanos - chatterSinceNanos >= CHATTER_PERIOD_NANOS) {
             chatterSinceNanos = heardNanos;
             earlyChatter = 0;
         }
@@ -146,7 +147,8 @@ final class Connection {
         connections.onLoginRequested(this);
     }
 
-    void onAdmitted(SessionKind kind) {
+    void onAdmitted(SessionKind kind, boolean fromAnEarlierTimeline) {
+        resumesAnEarlierTimeline = fromAnEarlierTimeline;
         isOperator = kind == SessionKind.Operator;
         runsTheVenue = kind == SessionKind.Operator || kind == SessionKind.PriceFeed;
     }
@@ -158,6 +160,10 @@ final class Connection {
 
     boolean isOperator() {
         return isOperator;
+    }
+
+    boolean resumesAnEarlierTimeline() {
+        return resumesAnEarlierTimeline;
     }
 
     void onLoginSequenced(LiveSession started) {

@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import meridian.protocol.Channel;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -96,7 +97,20 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     @Override
     public void onMessage(int sessionId, long number, DirectBuffer message, int offset, int length) {
-        sessions.onMessage(sessionId, number, message, offset, length);
+        if (sessionId == Channel.ACCESS_KEY) {
+            onTimelineEnded();
+        } else {
+            sessions.onMessage(sessionId, number, message, offset, length);
+        }
+    }
+
+    /** A connection carries nothing of a later timeline than its login's, which is how a resuming client can be judged. */
+    private void onTimelineEnded() {
+        connections.forEach(connection -> {
+            if (connection.loginRequested()) {
+                connection.close(Code.TRY_AGAIN, 0, "the venue has restarted; log in again and resume");
+            }
+        });
     }
 
     @Override

@@ -167,6 +167,13 @@ final class Intake {
         return scratch;
     }
 
+    /** Returns a copy at offset 0 that the sequence will find too old. */
+    DirectBuffer expired(DirectBuffer request, int offset, int length) {
+        scratch.putBytes(0, request, offset, length);
+        Envelope.expire(scratch, 0, length);
+        return scratch;
+    }
+
     void request(int sessionId, int epoch, DirectBuffer request, int offset, int length) {
         ingress.request(sessionId, epoch, Envelope.requestId(request, offset), request, offset, length);
         unsent = true;
@@ -190,15 +197,17 @@ final class Intake {
         inFlight--;
     }
 
-    void login(int sessionId, LoginVerdict verdict, int deskAddress, long token) {
+    void login(int sessionId, long firstResponse, LoginVerdict verdict, int deskAddress, long token) {
         login.wrapAndApplyHeader(scratch, 0, header)
                 .gatewayId((short) deskAddress)
                 .gatewayIncarnation(node.startSecret())
-                .token(token);
+                .token(token)
+                .timelineId(verdict.timelineId())
+                .firstResponse(firstResponse);
         int length = Envelope.HEADER_BYTES + LoginEncoder.BLOCK_LENGTH;
         if (node.cluster().keys().isPresent()) {
-            // The fields above have the same places in this message.
-            provenLogin.wrapAndApplyHeader(scratch, 0, header).passwordMark(verdict.passwordMark());
+            // The first three fields have the same places in this message.
+            provenLogin.wrapAndApplyHeader(scratch, 0, header).passwordMark(verdict.passwordMark()).timelineId(verdict.timelineId()).firstResponse(firstResponse);
             length = Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH;
         }
         ingress.login(sessionId, verdict.epoch(), verdict.ticket(), scratch, 0, length);

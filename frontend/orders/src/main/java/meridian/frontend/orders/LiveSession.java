@@ -10,7 +10,7 @@ import org.agrona.DirectBuffer;
 
 /** One epoch of a session, from its sequenced login to the end of its connection. */
 final class LiveSession {
-    /** A client counts no more than 50 s beyond this when it stamps a price, and may have been idle since. */
+    /** Venue time can run 0.2% slow, so an idle client's estimate gains at most 90 ms between two notices. */
     private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(45);
 
     private static final int FREE_COPIES = 4_096;
@@ -33,6 +33,8 @@ final class LiveSession {
 
     private long timedSinceNanos;
     private long toldTimeNanos;
+    /** Null unless the client has come from an earlier timeline. */
+    private ResentRequests resent;
 
     LiveSession(
             Sessions sessions,
@@ -69,6 +71,10 @@ final class LiveSession {
         return epoch;
     }
 
+    void expectResends(long loginVenueNanos) {
+        resent = new ResentRequests(loginVenueNanos, sessions.nowNanos());
+    }
+
     /** Whether the client is owed nothing. */
     boolean isSettled() {
         return flow.unanswered() == 0 && !cursor.isBehind();
@@ -86,7 +92,11 @@ final class LiveSession {
             timedId = clientOrderId;
             timedSinceNanos = intake.timer().start();
         }
-        flow.onRequest(request, offset, length);
+        if (resent != null && resent.isOld(request, offset, length, clientOrderId - flow.unanswered(), intake)) {
+            flow.onRequest(intake.expired(request, offset, length), 0, length);
+        } else {
+            flow.onRequest(request, offset, length);
+        }
         int waste = Waste.unitsOfPadding(length, connection.runsTheVenue())
                 + (Envelope.isShed(Envelope.templateId(request, offset), length) ? 1 : 0);
         if (waste != 0) {
@@ -142,6 +152,9 @@ final class LiveSession {
     void visit(long nowNanos) {
         flow.visit(nowNanos);
         cursor.catchUp();
+        if (resent != null) {
+            resent.visit(nowNanos, cursor.isBehind() || connection.paused());
+        }
         if (nowNanos - toldTimeNanos >= TIME_NOTICE_NANOS
                 && intake.knowsVenueTime()
                 && intake.flowing(nowNanos)

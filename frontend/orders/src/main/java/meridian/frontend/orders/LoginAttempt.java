@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import meridian.protocol.TimelineName;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -27,6 +28,10 @@ record LoginAttempt(Connection connection, LoginRequest request, int sessionId, 
 
     long firstResponse() {
         return request.nextNumber();
+    }
+
+    long timeline() {
+        return TimelineName.parse(request.session());
     }
 
     void askStanding(ReplicaPair replicas, BooleanSupplier wanted, Consumer<Standing> then) {

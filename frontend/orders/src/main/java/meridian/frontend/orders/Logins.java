@@ -1,5 +1,8 @@
 package meridian.frontend.orders;
 
+import meridian.protocol.StreamHistory;
+import java.util.OptionalLong;
+import meridian.protocol.TimelineName;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -111,8 +114,8 @@ final class Logins {
 
     void begin(LoginAttempt attempt) {
         String session = attempt.request().session();
-        if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME)) {
-            attempt.connection().close(Code.PROTOCOL_ERROR, 0, "the only session is " + OrderEntry.SESSION_NAME);
+        if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME) && attempt.timeline() == TimelineName.NONE) {
+            attempt.connection().close(Code.PROTOCOL_ERROR, 0, "the session must be blank, MERIDIAN, or the name in a Login Accepted");
         } else if (!guesses.hasJustFailed(attempt.guess(), clock.nanoTime())) {
             waiting.add(attempt);
         } else {
@@ -135,6 +138,9 @@ final class Logins {
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = nowNanos;
             sendAwayTheStale();
+            if (health.venueUnavailable()) {
+                sequenced.forEach(this::sendAwayIfStale);
+            }
         }
         int work = 0;
         for (; !waiting.isEmpty() && (isStale(waiting.element()) || (health.works() && checks < MOST_CHECKS)); work++) {
@@ -157,12 +163,18 @@ final class Logins {
     private void sendAwayTheStale() {
         for (int left = waiting.size(); left > 0; left--) {
             LoginAttempt attempt = waiting.remove();
-            if (isStale(attempt)) {
-                attempt.tryAgain("the venue is unavailable");
-            } else {
+            if (!sendAwayIfStale(attempt)) {
                 waiting.add(attempt);
             }
         }
+    }
+
+    private boolean sendAwayIfStale(LoginAttempt attempt) {
+        boolean stale = isStale(attempt);
+        if (stale) {
+            attempt.tryAgain("the venue is unavailable");
+        }
+        return stale;
     }
 
     private void check(LoginAttempt attempt, boolean isFinal) {
@@ -182,7 +194,7 @@ final class Logins {
                 guesses.endCheck(attempt.guess());
                 if (standing.verdict().admits()) {
                     homes.onAdmitted(attempt.guess());
-                    onAdmitted(attempt, standing);
+                    onAdmitted(attempt, standing, isFinal);
                 } else {
                     onRefused(attempt, standing.verdict(), isFinal);
                 }
@@ -206,10 +218,13 @@ final class Logins {
     }
 
     /** A login that is bound to fail must not end a connection that works, so where there is one, its first response is looked for. */
-    private void onAdmitted(LoginAttempt attempt, Standing standing) {
+    private void onAdmitted(LoginAttempt attempt, Standing standing, boolean isFinal) {
         LoginVerdict verdict = standing.verdict();
         long first = attempt.firstResponse();
-        if (standing.logsInOften() && rationed.incrementAndGet(attempt.sessionId()) > RATION) {
+        OptionalLong lostAfter = verdict.responses().lostAfter(attempt.timeline(), first);
+        if (lostAfter.isPresent()) {
+            onHistoryLost(attempt, verdict, lostAfter.getAsLong(), isFinal);
+        } else if (standing.logsInOften() && rationed.incrementAndGet(attempt.sessionId()) > RATION) {
             // Not kept for later, when it would evict a newer login made elsewhere.
             attempt.tryAgain("this session logs in too often");
         } else if (verdict.holder() == 0 || first == 0 || first == verdict.lastResponse() + 1) {
@@ -224,12 +239,34 @@ final class Logins {
         }
     }
 
+    /**
+     * Such a login is never sequenced, so trying again changes nothing. It is checked twice, as a wrong password is, since the
+     * replica may not have seen the login in which the client got those responses.
+     */
+    private void onHistoryLost(LoginAttempt attempt, LoginVerdict verdict, long lastStanding, boolean isFinal) {
+        if (!isFinal) {
+            penalize(attempt);
+        } else if (!verdict.current()) {
+            attempt.tryAgain("the venue is behind");
+        } else {
+            String text = "history was lost: the venue has no record of sending response " + (attempt.firstResponse() - 1)
+                    + ", as after a restore from a backup. "
+                    + (lastStanding == 0 ? "Any earlier response" : "Any response after number " + lastStanding)
+                    + " may have been undone. Reconcile the account, and then log in afresh";
+            attempt.connection().tell(Code.HISTORY_LOST, lastStanding, text);
+            attempt.connection().close(Code.IN_THE_FUTURE, verdict.lastResponse(), text);
+        }
+    }
+
     private void offer(LoginAttempt attempt, LoginVerdict verdict) {
         if (attempt.connection().isClosed() || justWoke.getAsBoolean() || isStale(attempt)) {
             attempt.tryAgain("this front end was held up");
             return;
         }
-        attempt.connection().onAdmitted(verdict.kind());
+        StreamHistory responses = verdict.responses();
+        boolean isFirstSinceRestart =
+                responses.firstSent() == StreamHistory.NOTHING_SENT && responses.lastBeforeTimeline() > 0;
+        attempt.connection().onAdmitted(verdict.kind(), isFirstSinceRestart && attempt.firstResponse() != 0);
         if (full.getAsBoolean() && !attempt.connection().runsTheVenue()) {
             attempt.tryAgain("this front end is full");
             return;

@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import meridian.delivery.orders.Standing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.delivery.Replay;
@@ -24,6 +25,8 @@ final class ResponseCursor implements Replay.Reader {
     private long newest;
     private long last = Long.MAX_VALUE;
     private boolean open;
+    /** Null once it has been sent. */
+    private LoginAccepted acceptance;
 
     /** 0 unless a replay is on its way. */
     private long replayFrom;
@@ -48,8 +51,10 @@ final class ResponseCursor implements Replay.Reader {
     }
 
     /** Nothing is sent before this. */
-    void open(long loggedInNumber, int ordersLost) {
+    void open(String requestedSession, long loggedInNumber, Standing standing) {
         open = true;
+        acceptance = LoginAccepted.answering(requestedSession, standing.verdict().timelineId(), next);
+        int ordersLost = standing.ordersLost();
         if (ordersLost > 0) {
             urgentFrom = loggedInNumber - ordersLost - Replays.LONG;
             urgentThrough = loggedInNumber;
@@ -79,7 +84,8 @@ final class ResponseCursor implements Replay.Reader {
         }
         // Only now is it certain that the first response can be had, and until now the login could still be refused.
         if (!connection.accepted()) {
-            connection.accept(new LoginAccepted(OrderEntry.SESSION_NAME, next).encode());
+            connection.accept(acceptance.encode());
+            acceptance = null;
             connection.tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
         }
         sessions.sendResponse(connection, message, offset, length);

@@ -44,9 +44,13 @@ final class SequencedLogins {
             return false;
         }
         long token = DeskAddress.token(incarnation, deskAddress, ++count);
-        intake.login(sessionId, verdict, deskAddress, token);
+        intake.login(sessionId, attempt.firstResponse(), verdict, deskAddress, token);
         offered.computeIfAbsent(sessionId, id -> new ArrayList<>(1)).add(new Offered(attempt, replacedEpoch, token));
         return true;
+    }
+
+    void forEach(Consumer<LoginAttempt> action) {
+        offered.values().forEach(racing -> racing.forEach(login -> action.accept(login.attempt())));
     }
 
     /** Returns the attempt that this answers, or null if none of ours. */

@@ -94,6 +94,9 @@ final class Sessions implements MessageHandler {
         if (connection.isClosed()) {
             session.end();
         } else {
+            if (connection.resumesAnEarlierTimeline()) {
+                session.expectResends(loggedIn.time());
+            }
             cursor.onLive(number, message, offset, length);
             checkAgain(attempt, session, number);
         }
@@ -116,7 +119,7 @@ final class Sessions implements MessageHandler {
                         "response " + attempt.firstResponse() + " does not exist yet");
             } else if (!connection.isClosed()) {
                 session.flow().inherit(standing);
-                session.cursor().open(loggedInNumber, standing.ordersLost());
+                session.cursor().open(attempt.request().session(), loggedInNumber, standing);
             }
         });
     }

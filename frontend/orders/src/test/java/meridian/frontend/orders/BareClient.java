@@ -22,6 +22,7 @@ final class BareClient implements LinkHandler {
     final List<Notice> notices = new ArrayList<>();
     final Link link;
     boolean accepted;
+    String timeline;
     boolean closed;
     char rejection;
     long longestSilenceNanos;
@@ -110,6 +111,7 @@ final class BareClient implements LinkHandler {
     private void onAccepted(DirectBuffer packet, int offset, int length) {
         try {
             nextNumber = LoginAccepted.decode(packet, offset, length).nextNumber();
+            timeline = LoginAccepted.decode(packet, offset, length).session();
             accepted = true;
         } catch (MalformedPacketException e) {
             throw new AssertionError(e);

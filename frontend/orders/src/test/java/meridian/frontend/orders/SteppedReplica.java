@@ -114,6 +114,12 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
         ingress.poll(nowNanos);
     }
 
+    private void toRole(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        if (channel == Channel.RESPONSE) {
+            role.onOutput(channel, key, number, message, offset, length);
+        }
+    }
+
     private void follow() {
         budget = Math.min(0, budget) + (long) FULL_COST * recordsPerCycle;
         while (!cutFromStream && core.sequence() < venue.sequence.entries.size() && budget > 0) {
@@ -126,6 +132,9 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
             if (entry.kind() == RecordKind.LOGIN && role != null) {
                 new AccessWarnings(core, role::onOutput)
                         .beforeLogin(core.sequence() + 1, entry.timeNanos(), payload, 0, payload.capacity());
+            }
+            if (entry.kind() == RecordKind.SERVICE && role != null) {
+                new AccessWarnings(core, this::toRole).beforeService(core.sequence() + 1, entry.timeNanos(), entry.writerId());
             }
             core.onRecord(
                     core.sequence() + 1,

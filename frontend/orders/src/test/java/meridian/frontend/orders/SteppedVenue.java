@@ -1,5 +1,7 @@
 package meridian.frontend.orders;
 
+import meridian.protocol.sbe.TimelineCause;
+import meridian.protocol.sbe.TimelineStartedEncoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
@@ -62,6 +64,8 @@ final class SteppedVenue implements Clock {
     private final List<SteppedReplica> replicas = new ArrayList<>();
     private final List<LongConsumer> clients = new ArrayList<>();
     private long millis;
+    private long missedMillis;
+    private long timelines;
     private long operatorRequests;
     private int incarnations;
 
@@ -191,6 +195,13 @@ final class SteppedVenue implements Clock {
         }
     }
 
+    /** Every sequencer starts again, and venue time leaves out so much of their outage. */
+    void startTimeline(long unmeasuredMillis) {
+        missedMillis += unmeasuredMillis;
+        quorum = true;
+        sequence.append(RecordKind.SERVICE, 0, Messages.of(new TimelineStartedEncoder(), started -> started.timelineId(0xA000 + ++timelines).cause(TimelineCause.ColdStart)));
+    }
+
     long count(RecordKind kind, int sessionId) {
         return sequence.entries.stream()
                 .filter(entry -> entry.kind() == kind && entry.writerId() == sessionId)
@@ -204,7 +215,7 @@ final class SteppedVenue implements Clock {
 
     @Override
     public long epochNanos() {
-        return START_EPOCH_NANOS + nanoTime();
+        return START_EPOCH_NANOS + MILLISECONDS.toNanos(millis - missedMillis);
     }
 
     void openSession(int id) {

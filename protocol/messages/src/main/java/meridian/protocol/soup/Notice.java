@@ -31,6 +31,11 @@ public record Notice(Code code, long number, String text) {
         OVERLOADED,
         /** Venue time in nanoseconds, once a minute, so that an idle client's estimate cannot drift. */
         TIME,
+        /**
+         * The client has messages that are not in the venue's history. The number is the last that is known to stand. A refusal of the
+         * login or the subscription follows.
+         */
+        HISTORY_LOST,
 
         // The connection is closed after each of the rest.
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** What gateways and their clients agree on beyond SoupBinTCP itself. See docs/protocol.md. */
 public final class OrderEntry {
-    /** A session's responses are one stream for life, so there is only ever one SoupBinTCP session. */
+    /** A SoupBinTCP session is a timeline. This name, like a blank, stands for whichever the venue is in. */
     public static final String SESSION_NAME = "MERIDIAN";
 
     /** An order's deadline is this long after it is first sent, which leaves its outcome time to arrive within 2 s. */
@@ -19,12 +19,6 @@ public final class OrderEntry {
 
     /** Under TLS a scout is kept while it sends heartbeats, and this often is enough. */
     public static final long STANDBY_HEARTBEAT_NANOS = MILLISECONDS.toNanos(5_000);
-
-    /**
-     * A price's {@code observedAt} is at most this far beyond the newest venue time that its sender has heard. Venue time moves on by only a minute
-     * for an outage that it cannot measure, and a price from any moment of that must still be too old afterwards.
-     */
-    public static final long LONGEST_GUESS_NANOS = SECONDS.toNanos(50);
 
     /** A client sends no order while its oldest request without an outcome is older than this. A failover is over in less. */
     public static final long WINDOW_NANOS = MILLISECONDS.toNanos(1_250);

@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import meridian.protocol.sbe.TimelineStartedEncoder;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.OPERATOR;
 import static meridian.harness.feeds.Listings.PASSWORD;
@@ -150,6 +151,10 @@ final class ScriptedVenue implements Clock, Network {
                 .orElseThrow();
     }
 
+    void startTimeline(long id) {
+        submit(RecordKind.SERVICE, 0, blank(new TimelineStartedEncoder()).timelineId(id));
+    }
+
     void list(int instrumentId) {
         ListInstrumentEncoder listing = blank(new ListInstrumentEncoder());
         Listings.perpetual(listing, instrumentId);
@@ -273,6 +278,8 @@ final class ScriptedVenue implements Clock, Network {
         sequencedAtNanos = nowNanos;
         if (kind == RecordKind.REQUEST) {
             accessWarnings.beforeRequest(core.sequence() + 1, timeNanos, writerId, payload, offset, length);
+        } else if (kind == RecordKind.SERVICE) {
+            accessWarnings.beforeService(core.sequence() + 1, timeNanos, writerId);
         }
         core.onRecord(core.sequence() + 1, timeNanos, kind, writerId, payload, offset, length);
     }

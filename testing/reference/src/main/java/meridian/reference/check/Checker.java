@@ -78,6 +78,9 @@ public final class Checker implements RecordHandler, AutoCloseable {
             DirectBuffer payload,
             int offset,
             int length) {
+        if (kind == RecordKind.SERVICE && writerId == 0 && sequence > 1) {
+            expected.firstRestart = Math.min(expected.firstRestart, sequence);
+        }
         if (sequence != lastSequence + 1) {
             violations.add(Kind.SEQUENCE, "record %d follows record %d", sequence, lastSequence);
         }

@@ -30,6 +30,8 @@ final class Expected {
 
     final Executions executions;
     final RuleSightings rules = new RuleSightings();
+    /** The first record that begins a timeline after the founding one. */
+    long firstRestart = Long.MAX_VALUE;
 
     private final Spill spill;
     private final Violations violations;

@@ -1,5 +1,7 @@
 package meridian.reference.check;
 
+import org.agrona.concurrent.UnsafeBuffer;
+import meridian.protocol.Envelope;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -85,7 +87,7 @@ final class SessionJudge implements Judge {
                     requests.size(),
                     name,
                     request);
-        } else {
+        } else if (!wasMarkedAsExpired(id, request)) {
             holdAgainstSequence(id, request);
         }
         if (id >= 1 && id < Integer.MAX_VALUE && !sent.get((int) id)) {
@@ -97,7 +99,19 @@ final class SessionJudge implements Judge {
         }
     }
 
-    /** A front end may fill in a deadline, or shed a request that can have one, and change nothing else. */
+    /** Only after a restart, and in a way that can only have the request rejected. */
+    private boolean wasMarkedAsExpired(long id, DirectBuffer request) {
+        if (Stamp.sequence(requests.get(id)) < trial.expected.firstRestart) {
+            return false;
+        }
+        UnsafeBuffer expired = new UnsafeBuffer(new byte[request.capacity()]);
+        expired.putBytes(0, request, 0, request.capacity());
+        Envelope.expire(expired, 0, expired.capacity());
+        return Stamp.detail(requests.get(id)) == stamp.digestOfRequest(expired)
+                && deadlines.get(id) == Messages.deadline(expired);
+    }
+
+    /** A front end may also fill in a deadline, or shed a request that can have one, and change nothing else. */
     private void holdAgainstSequence(long id, DirectBuffer request) {
         int digest = stamp.digestOfRequest(request);
         int sequenced = Stamp.detail(requests.get(id));

@@ -45,7 +45,7 @@ final class Nodes {
     }
 
     /** A few of them begin nothing: they have no ID, the present one, or a node as their writer. */
-    void startTimeline() {
+    long startTimeline() {
         long parentId = timelineId;
         timelineId = dice.oneIn(6) ? dice.oneOf(0, 1) * parentId : tape.sequence * 0x9E3779B97F4A7C15L >>> 1;
         tape.nowNanos += dice.oneOf(0, 300, 3_000) * Tape.MILLISECOND;
@@ -54,6 +54,7 @@ final class Nodes {
                 .parentId(parentId)
                 .cause(dice.oneIn(4) ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart);
         tape.send(RecordKind.SERVICE, dice.oneIn(10) ? 1 : 0, started);
+        return timelineId;
     }
 
     void alive() {

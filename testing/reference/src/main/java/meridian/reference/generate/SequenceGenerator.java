@@ -122,11 +122,17 @@ public final class SequenceGenerator implements OutputHandler {
         world.onOutput(channel, key, number, message, offset, length);
     }
 
-    /** Some orders meet the books before their prices are back. */
+    /** Some requests come from the old logins, and some orders meet the books before their prices are back. */
     private void startTimeline() {
-        nodes.startTimeline();
-        for (int count = 0; count < 5; count++) {
+        traders.logIn(World.PRICE_FEED);
+        long timelineId = nodes.startTimeline();
+        traders.logInFrom(timelineId - dice.between(0, 1), anySession());
+        nodes.movePrice(dice.pick(world.markets), 0);
+        for (int count = 0; count < 10; count++) {
             traders.newOrder(dice.pick(world.traders), dice.pick(world.markets));
+            if (count == 4) {
+                unspoiled(1, () -> List.copyOf(world.loggedIn).forEach(traders::logIn)).run();
+            }
         }
         world.markets.forEach(market -> nodes.jumpTo(market, market.mid));
     }

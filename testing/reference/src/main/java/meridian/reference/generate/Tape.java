@@ -62,6 +62,9 @@ final class Tape {
             handler.onRecord(
                     ++sequence, nowNanos, RecordKind.SERVICE, 3, spare, 0, HEADER + NodeAliveEncoder.BLOCK_LENGTH);
         }
+        if (kind == RecordKind.LOGIN) {
+            world.loggedIn.add(writerId);
+        }
         world.proposedAccountId = kind == RecordKind.SERVICE ? buffer.getInt(LIQUIDATE_ACCOUNT) : 0;
         handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, length);
         world.proposedAccountId = 0;

@@ -151,6 +151,11 @@ final class Traders {
                         .passwordMark(world.passwordMarks.get(sessionId) ^ wrongBit));
     }
 
+    /** As when the front end admitted it just before a timeline began. */
+    void logInFrom(long timelineId, int sessionId) {
+        tape.send(RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).timelineId(timelineId).firstResponse(dice.between(0, 9)));
+    }
+
     void pause(int millis) {
         tape.nowNanos += millis * Tape.MILLISECOND;
     }

@@ -1,5 +1,7 @@
 package meridian.reference.generate;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +58,9 @@ final class World implements OutputHandler {
     boolean lastRequestPassed;
     /** The last to have been told that its password has changed, or 0. */
     int lockedSessionId;
+    /** Every session that has ever logged in. */
+    final Set<Integer> loggedIn = new TreeSet<>();
+
     /** The account that the current record names, if that is a node's. Others get Liquidated for shortfalls alone. */
     int proposedAccountId;
 

@@ -182,12 +182,13 @@ public final class Exchange implements RecordHandler {
         } else if (kind == RecordKind.LOGOUT) {
             membership.logOut(session);
         } else if (payload.template() == LoginDecoder.TEMPLATE_ID) {
-            membership.logIn(session, payload.read(new LoginDecoder()).token(), true);
+            LoginDecoder login = payload.read(new LoginDecoder());
+            membership.logIn(session, login.token(), true, login.timelineId());
         } else if (payload.template() == ProvenLoginDecoder.TEMPLATE_ID) {
             ProvenLoginDecoder login = payload.read(new ProvenLoginDecoder());
             boolean passwordStands = login.passwordMark() == session.passwordMark;
             venue.count(passwordStands ? Case.LOGIN_WITH_ITS_PASSWORD : Case.LOGIN_WITH_ANOTHER_PASSWORD);
-            membership.logIn(session, login.token(), passwordStands);
+            membership.logIn(session, login.token(), passwordStands, login.timelineId());
         }
     }
 
@@ -196,6 +197,7 @@ public final class Exchange implements RecordHandler {
         if (started.timelineId() != 0 && started.timelineId() != venue.timelineId) {
             venue.count(Case.TIMELINE_STARTED);
             venue.timelineId = started.timelineId();
+            venue.sessions.values().forEach(session -> session.outdated = session.loggedIn);
             prices.onTimelineStarted();
             clearing.onTimelineStarted();
         }

@@ -26,8 +26,10 @@ final class Membership {
         this.cancelling = cancelling;
     }
 
-    void logIn(Session session, long token, boolean passwordStands) {
+    void logIn(Session session, long token, boolean passwordStands, long timelineId) {
         logOut(session);
+        session.outdated = timelineId != 0 && timelineId != venue.timelineId;
+        venue.countIf(session.outdated, Case.LOGIN_FROM_ANOTHER_TIMELINE);
         session.epoch++;
         session.loggedIn = true;
         outputs.loggedIn(session, token);

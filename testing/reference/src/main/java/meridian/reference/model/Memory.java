@@ -33,7 +33,7 @@ final class Memory {
                     + 32 * accounts * assets
                     + 131_072 * (96 + assets + perpetuals) * (1 + accounts / 32_768)
                     + 128 * highestAccountId
-                    + 192 * highestSessionId;
+                    + 256 * highestSessionId;
         }
 
         Counts copy() {

@@ -1,5 +1,7 @@
 package meridian.reference.model;
 
+import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.IndexPriceDecoder;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.EnumSet;
@@ -96,7 +98,13 @@ final class Requests {
         if (failed != null) {
             throw failed;
         }
+        venue.check(!session.outdated || !hasTimeOfObservation(kind.decoder), RejectReason.StaleIndex, Case.PRICE_FROM_ANOTHER_TIMELINE);
         kind.perform(session);
+    }
+
+    private static boolean hasTimeOfObservation(MessageDecoderFlyweight request) {
+        return (request instanceof IndexPriceDecoder price && price.observedAt() != 0)
+                || (request instanceof ListInstrumentDecoder listing && listing.observedAt() != 0);
     }
 
     private Kind<?> decode(Session session, Payload payload) {

@@ -23,6 +23,7 @@ final class Session {
     boolean disabled;
     boolean ordersOnly;
     boolean locked;
+    boolean outdated;
     long requests;
     long responses;
 

@@ -36,7 +36,7 @@ final class Trading {
     }
 
     void newOrder(Session session, NewOrderDecoder request) {
-        checkDeadline(request.deadline());
+        checkDeadline(session, request.deadline());
         Instrument instrument = venue.instrument(request.instrumentId());
         require(instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
         require(hasValidFields(request, instrument), RejectReason.InvalidField);
@@ -101,7 +101,7 @@ final class Trading {
     }
 
     void replace(Session session, ReplaceOrderDecoder request) {
-        checkDeadline(request.deadline());
+        checkDeadline(session, request.deadline());
         Order order = Venue.found(session.ordersByRef.get(request.orderRef()), RejectReason.UnknownOrder);
         require(order.instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
         long price = request.price();
@@ -142,7 +142,8 @@ final class Trading {
         return candidate;
     }
 
-    private void checkDeadline(long deadlineNanos) {
+    private void checkDeadline(Session session, long deadlineNanos) {
+        venue.check(deadlineNanos == 0 || !session.outdated, RejectReason.DeadlinePassed, Case.DEADLINE_FROM_ANOTHER_TIMELINE);
         require(deadlineNanos == 0 || venue.nowNanos <= deadlineNanos, RejectReason.DeadlinePassed);
     }
 

@@ -1,0 +1,57 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.OrderEntry;
+import org.agrona.DirectBuffer;
+
+/**
+ * Picks out the orders and prices that a client made before this timeline, and sends again on its first connection in it. Venue
+ * time may have missed part of the outage, so their deadlines and times of observation prove nothing. Our own clients mark them. Of any
+ * other, a request is new only if it is dated between the login and now.
+ */
+final class ResentRequests {
+    /** From the moment at which the client has been sent its {@code LoggedIn}. */
+    private static final long RESENDING_NANOS = MILLISECONDS.toNanos(1_000);
+    /** How far a client's estimate of venue time may be ahead of this desk's. */
+    private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(100);
+
+    private final long loginVenueNanos;
+    private final long loginNanos;
+    private long sinceNanos;
+    private long lastMisdatedId;
+    private boolean over;
+
+    ResentRequests(long loginVenueNanos, long nowNanos) {
+        this.loginVenueNanos = loginVenueNanos;
+        loginNanos = sinceNanos = nowNanos;
+    }
+
+    /** @param heldUp whether the client is still being sent what it missed, or is not being read */
+    void visit(long nowNanos, boolean heldUp) {
+        sinceNanos = heldUp ? nowNanos : sinceNanos;
+        over |= nowNanos - sinceNanos > RESENDING_NANOS;
+    }
+
+    /** @param firstUnansweredId the lowest client order ID that has no outcome yet */
+    boolean isOld(DirectBuffer request, int offset, int length, long firstUnansweredId, Intake intake) {
+        if (over) {
+            return false;
+        }
+        long deadline = Envelope.deadline(request, offset, length);
+        long madeNanos = deadline != 0
+                ? deadline - OrderEntry.ORDER_LIFETIME_NANOS
+                : Envelope.observedAt(request, offset, length);
+        if (deadline == 0 && madeNanos == 0) {
+            return false;
+        }
+        long venueNanos = Math.max(loginVenueNanos + intake.clockNanos() - loginNanos, intake.venueNanos());
+        if (madeNanos < loginVenueNanos || madeNanos > venueNanos + TOLERANCE_NANOS) {
+            lastMisdatedId = Envelope.requestId(request, offset);
+        }
+        // A feed's backlog spans the outage, so a part of it may fit by chance. That comes right behind the rest.
+        over = lastMisdatedId < firstUnansweredId;
+        return !over;
+    }
+}

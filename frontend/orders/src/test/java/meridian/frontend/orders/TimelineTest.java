@@ -1,0 +1,231 @@
+package meridian.frontend.orders;
+
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static meridian.frontend.orders.SteppedVenue.BOB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.client.Response;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.IndexPriceEncoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nobody resumes across lost history (U3), and no deadline or price outlives its timeline (D28). */
+class TimelineTest {
+    private static final String FIRST_TIMELINE = "000000A001";
+    private static final int OPERATOR = 50;
+
+    private final SteppedVenue venue = new SteppedVenue();
+
+    TimelineTest() {
+        venue.depositGold();
+        venue.openSession(OPERATOR, SessionKind.Operator);
+        venue.startTimeline(0);
+        venue.runMillis(20);
+    }
+
+    /** To the restored venue, a client that has a lost fill is one that claims a response more than it was sent. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "MERIDIAN", FIRST_TIMELINE, "00000BEEF0"})
+    void aClientWithALostResponseIsRefusedThoughItsNumberExistsAgain(String name) {
+        long last = restOrdersAndRestart();
+        crossThem();
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            expectHistoryLost(resume(name, last + 2));
+        }
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(1);
+
+        BareClient anotherProgram = resume("", 0);
+        expectHistoryLost(resume(name, last + 2));
+        assertThat(anotherProgram.closed).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "MERIDIAN", FIRST_TIMELINE})
+    void aClientThatHasLostNothingResumesAfterAnyNumberOfRestarts(String name) {
+        long last = restOrdersAndRestart();
+        crossThem();
+        for (int restart = 0; restart < 10; restart++) {
+            venue.startTimeline(0);
+        }
+        venue.runMillis(20);
+
+        BareClient resumed = resume(name, last + 1);
+
+        assertThat(resumed.responses).hasAtLeastOneElementOfType(Response.OrderCancelled.class);
+        assertThat(resumed.timeline).isEqualTo(name.equals("MERIDIAN") ? name : "000000A00C");
+        // It may also have been cut off in the middle of that replay.
+        assertThat(resume(name.isEmpty() ? "" : resumed.timeline, last + 2).accepted).isTrue();
+    }
+
+    @Test
+    void aNamedTimelineIsJudgedEvenAfterOthersHaveUsedTheSession() {
+        long last = restOrdersAndRestart();
+        crossThem();
+        for (int restart = 0; restart < 2; restart++) {
+            resume("", 1);
+            venue.startTimeline(0);
+            venue.runMillis(20);
+        }
+
+        BareClient refused = resume(FIRST_TIMELINE, last + 2);
+
+        expectHistoryLost(refused);
+        assertThat(refused.notices.get(0).number()).isEqualTo(last);
+        assertThat(resume(FIRST_TIMELINE, last + 1).accepted).isTrue();
+    }
+
+    @Test
+    void aLoginThatWasOnItsWayAtTheRestartVouchesForNothing() {
+        BareClient first = resume("", 0);
+        first.link.close();
+        venue.runMillis(20);
+        long last = first.last().number() + 1;
+        venue.quorum = false;
+        BareClient waiting = BareClient.loggedIn(venue, 1, ALICE, last + 2);
+        venue.startTimeline(0);
+        venue.runMillis(20);
+
+        assertThat(waiting.accepted).isFalse();
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(2);
+        expectHistoryLost(resume("", last + 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderFromBeforeAnOutageThatVenueTimeMissedIsRejected(boolean frontEndDies) {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.quorum = false;
+        alice.order();
+        venue.runMillis(8_000);
+        if (frontEndDies) {
+            alice.frontEnd().kill();
+        }
+        venue.startTimeline(7_900);
+        venue.runMillis(1_000);
+        alice.order();
+        venue.runMillis(20);
+
+        assertThat(alice.failure).isNull();
+        assertThat(alice.count(RejectReason.DeadlinePassed)).isEqualTo(1);
+        assertThat(alice.outcomes().get(1)).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
+    void soIsOneThatAnOlderClientSendsAgainUnchanged() {
+        BareClient first = resume("", 0);
+        UnsafeBuffer order = orderMadeNow(1);
+        outage(8_000, 7_900);
+
+        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
+        second.request(order);
+        venue.runMillis(10);
+        assertThat(((Response.Rejected) second.last()).reason()).isEqualTo(RejectReason.DeadlinePassed);
+
+        second.request(orderMadeNow(2));
+        venue.runMillis(10);
+        assertThat(second.last()).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
+    void noPriceThatTheLibraryTookDuringSuchAnOutageCounts() {
+        LibraryClient feed = new LibraryClient(venue, OPERATOR);
+        venue.quorum = false;
+        for (int count = 0; count < 300; count++) {
+            feed.send(price(0, 0));
+            venue.runMillis(100);
+        }
+        feed.frontEnd().kill();
+        venue.startTimeline(20_000);
+        venue.runMillis(1_000);
+        feed.send(price(0, 0));
+        venue.runMillis(20);
+
+        assertThat(feed.count(RejectReason.StaleIndex)).isEqualTo(300);
+        assertThat(feed.outcomes().get(300)).isInstanceOf(Response.Done.class);
+    }
+
+    @Test
+    void norDoesAnyInTheBacklogOfAnOlderClient() {
+        BareClient first = BareClient.loggedIn(venue, 1, OPERATOR, 0);
+        List<UnsafeBuffer> backlog = new ArrayList<>();
+        for (int id = 1; id <= 600; id++) {
+            backlog.add(price(id, venue.epochNanos() + id * 50_000_000L));
+        }
+        outage(30_000, 20_000);
+
+        BareClient second = BareClient.loggedIn(venue, 2, OPERATOR, first.last().number() + 1);
+        backlog.forEach(second::request);
+        venue.runMillis(100);
+
+        assertThat(second.outcomes()).hasSize(600);
+        assertThat(second.responses).doesNotHaveAnyElementsOfTypes(Response.Done.class);
+    }
+
+    private void outage(long millis, long unmeasuredMillis) {
+        venue.quorum = false;
+        venue.runMillis(millis);
+        venue.startTimeline(unmeasuredMillis);
+        venue.runMillis(300);
+    }
+
+    /** Returns the number of Alice's last response. */
+    private long restOrdersAndRestart() {
+        BareClient alice = resume("", 0);
+        alice.orders(1, 3);
+        venue.runMillis(10);
+        long last = alice.last().number();
+        venue.startTimeline(0);
+        venue.runMillis(20);
+
+        assertThat(alice.timeline).isEqualTo(FIRST_TIMELINE);
+        assertThat(alice.closed).isTrue();
+        assertThat(alice.last().number()).isEqualTo(last);
+        return last;
+    }
+
+    /** All sessions share an account, so Alice is told that her orders were cancelled to prevent a self-trade. */
+    private void crossThem() {
+        LibraryClient bob = new LibraryClient(venue, BOB);
+        bob.send(Messages.order(Side.Sell, TimeInForce.ImmediateOrCancel, 100));
+        venue.runMillis(10);
+    }
+
+    private BareClient resume(String timeline, long firstResponse) {
+        BareClient client = new BareClient(venue, 1);
+        client.send(new LoginRequest(Integer.toString(ALICE), SteppedVenue.PASSWORD, timeline, firstResponse).encode());
+        venue.runMillis(600);
+        return client;
+    }
+
+    private static void expectHistoryLost(BareClient client) {
+        assertThat(client.codes()).containsExactly(Code.HISTORY_LOST, Code.IN_THE_FUTURE);
+        assertThat(client.lastNotice().text()).startsWith("history was lost");
+        assertThat(client.responses).isEmpty();
+    }
+
+    private UnsafeBuffer orderMadeNow(long id) {
+        UnsafeBuffer order = Messages.order(id);
+        Envelope.setDeadline(order, 0, venue.epochNanos() + OrderEntry.ORDER_LIFETIME_NANOS);
+        return order;
+    }
+
+    private static UnsafeBuffer price(long id, long observedAt) {
+        return Messages.of(
+                new IndexPriceEncoder(),
+                price -> price.clientOrderId(id).instrumentId(Messages.BOOK).price(100).observedAt(observedAt));
+    }
+}
