@@ -94,7 +94,7 @@ public final class Leadership implements ReplicatedLog {
     @Override
     public long append(long term, byte[] entry) {
         RatisServer ratis = raft.server();
-        appendedIndex = ratis == null ? REFUSED : ratis.propose(term, entry);
+        appendedIndex = ratis == null ? REFUSED : ratis.propose(term, entry, handingOver);
         return appendedIndex;
     }
 
@@ -126,11 +126,7 @@ public final class Leadership implements ReplicatedLog {
         }
         try {
             long timeoutMillis = 4 * node.cluster().get(Setting.ELECTION_TIMEOUT_MS);
-            if (ratis.readyLeaderTerm() == NOT_LEADING || !ratis.membersAreSettled() || members.isStepping()) {
-                raft.urgeToTakeOver(ratis, successor.id(), timeoutMillis);
-            } else {
-                ratis.transferTo(successor.id(), timeoutMillis);
-            }
+            raft.urgeToTakeOver(ratis, successor.id(), timeoutMillis);
         } finally {
             handingOver.set(false);
         }

@@ -63,10 +63,6 @@ public final class MemberChanges {
         return change != null && !change.isDone();
     }
 
-    boolean isStepping() {
-        return step != null;
-    }
-
     private synchronized FutureTask<Optional<String>> beginOrJoin(List<Integer> members) throws IOException {
         if (change == null || change.isDone()) {
             target = members;

@@ -20,7 +20,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 
-/** A candidate's requests for votes. Ratis makes each on a thread of its own, which may block. */
+/** A candidate's requests for votes. {@link Election} makes each on a thread of its own, which may block. */
 final class Canvass {
     private static final long CHECK_MILLIS = 2;
 
@@ -50,8 +50,7 @@ final class Canvass {
         if (binding && reply.getServerReply().getSuccess()) {
             confirmEarlierVotes(request.getCandidateTerm(), voter, answer.link());
         }
-        // Ratis would shut down a member that has been removed. It stays up instead, and says so.
-        return reply.toBuilder().setShouldShutdown(false).build();
+        return reply;
     }
 
     /**
@@ -91,7 +90,7 @@ final class Canvass {
         return await(peers.call(voter, PeerFrame.Type.SURVEY, PeerFrame.longs(-1)));
     }
 
-    /** Gives up as soon as the candidacy ends, because Ratis holds up the winner's first append until then. */
+    /** Gives up as soon as the candidacy ends, so that the next need not wait for its timeout. */
     private Peer.Answer await(CompletableFuture<Peer.Answer> answer) throws IOException {
         DivisionInfo info =
                 server.getDivision(server.getGroupIds().iterator().next()).getInfo();

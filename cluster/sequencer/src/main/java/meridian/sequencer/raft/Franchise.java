@@ -14,55 +14,23 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
 
 /**
- * Who stands and who votes while the members change. In Raft a member votes whatever its own log says of the members,
- * because that log may be behind. Ratis is stricter in three ways, each of which can leave a living majority without a
- * leader: it shuts down a member that would stand although it is not among the new voters, it refuses all votes after
- * opening such a member's log, and it refuses a candidate whose admission it has not heard of.
+ * Who votes while the members change. In Raft a member votes whatever its own log says of the members, because that log may
+ * be behind. Ratis is stricter in two ways, each of which can leave a living majority without a leader: it refuses all votes after
+ * opening the log of a member that is not among the new voters, and it refuses a candidate whose admission it has not heard of.
  */
 final class Franchise {
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final ClientId clientId = ClientId.randomId();
-    private RaftConfiguration reviewed;
-    private boolean stands = true;
 
     Franchise(RaftServer server, RaftServer.Division division) {
         this.server = server;
         this.division = division;
     }
 
-    /** Under Ratis's lock, or its timer could run out before elections are paused, and shut the server down. */
-    void onOpened() throws IOException {
+    void onOpened() {
         synchronized (division) {
             if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
                 RatisInternals.startAsFollower(division);
-            }
-            review();
-        }
-    }
-
-    /** After each append, which may have brought other members or taken them back. For one thread at a time. */
-    void review() throws IOException {
-        RaftConfiguration members = division.getRaftConf();
-        if (members != reviewed && stands != isVoter(server.getId())) {
-            var group = division.getMemberId().getGroupId();
-            server.leaderElectionManagement(
-                    stands
-                            ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), group, 0)
-                            : LeaderElectionManagementRequest.newResume(clientId, server.getId(), group, 0));
-            stands = !stands;
-            if (stands) {
-                endIdleCandidacy();
-            }
-        }
-        reviewed = members;
-    }
-
-    /** While elections are paused Ratis still becomes a candidate, one that asks nobody and has no timer to try again. */
-    private void endIdleCandidacy() {
-        synchronized (division) {
-            if (division.getInfo().isCandidate()) {
-                RatisInternals.follow(division, division.getInfo().getCurrentTerm(), "admitted");
             }
         }
     }

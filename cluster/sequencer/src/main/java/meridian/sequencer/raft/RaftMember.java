@@ -368,8 +368,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     }
 
     /**
-     * Blocks until the successor leads, or throws. Ratis hands over only when the leader is ready and the members are not
-     * changing. This asks the successor to stand as Ratis would, which abandons a change that is not yet in the log.
+     * Blocks until the successor leads, or throws. It asks the successor to stand, which abandons a change of members that is not yet
+     * in the log. Ratis's own handover refuses during such a change, and after some failures it takes no write ever again.
      */
     public void urgeToTakeOver(RatisServer open, int successor, long timeoutMillis) throws IOException {
         long deadlineNanos = node.clock().nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);

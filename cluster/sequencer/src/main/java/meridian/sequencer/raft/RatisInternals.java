@@ -22,7 +22,8 @@ import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecuto
 
 /**
  * The places where we reach past Ratis's API. Four change which thread runs a step or what it costs, and {@code journal/137}
- * says why each is needed. Two let a member vote where Raft does and Ratis would not ({@code docs/sequencer.md}).
+ * says why each is needed. Two let a member vote where Raft does and Ratis would not ({@code docs/sequencer.md}). The rest are
+ * the steps of an {@link Election}.
  */
 final class RatisInternals {
     /** We also rely on its locks, its file names and its format, which no lookup can check. Read them again before changing this. */
@@ -55,6 +56,11 @@ final class RatisInternals {
             IMPL + "RaftServerImpl", "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
     private static final Method GRANT_VOTE = method(IMPL + "ServerState", "grantVote", RaftPeerId.class);
     private static final Method SAVE_VOTE = method(IMPL + "ServerState", "persistMetadata");
+    private static final Field ROLE = field(IMPL + "RaftServerImpl", "role", IMPL + "RoleInfo");
+    private static final Method PAUSE_ELECTIONS = method(IMPL + "RoleInfo", "setLeaderElectionPause", boolean.class);
+    private static final Method SET_LEADER = method(IMPL + "ServerState", "setLeader", RaftPeerId.class, Object.class);
+    private static final Method RAISE_TERM = method(IMPL + "ServerState", "updateCurrentTerm", long.class);
+    private static final Method LEAD = method(IMPL + "RaftServerImpl", "changeToLeader");
 
     private RatisInternals() {}
 
@@ -122,6 +128,27 @@ final class RatisInternals {
     /** The caller holds the division's lock. */
     static void follow(RaftServer.Division division, long term, String reason) {
         call(FOLLOW, division, term, false, reason);
+    }
+
+    /** Ratis then still becomes a candidate, but asks nobody. */
+    static void switchOffElections(RaftServer.Division division) {
+        call(PAUSE_ELECTIONS, read(ROLE, division), true);
+    }
+
+    /** A candidate forgets its leader. In a binding round it also votes for itself in a new term. The caller holds the division's lock. */
+    static void beginRound(RaftServer.Division division, boolean binding) {
+        Object state = read(STATE, division);
+        call(SET_LEADER, state, null, "standing");
+        if (binding) {
+            call(RAISE_TERM, state, division.getInfo().getCurrentTerm() + 1);
+            call(GRANT_VOTE, state, division.getId());
+            call(SAVE_VOTE, state);
+        }
+    }
+
+    /** The caller holds the division's lock, and has seen under it that the candidate is still in the term that it won. */
+    static void lead(RaftServer.Division division) {
+        call(LEAD, division);
     }
 
     private static void call(Method method, Object owner, Object... arguments) {

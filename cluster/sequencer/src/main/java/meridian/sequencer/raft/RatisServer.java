@@ -1,5 +1,7 @@
 package meridian.sequencer.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.server.ServerFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,7 @@ public final class RatisServer implements AutoCloseable {
     private final RaftGroupId groupId;
     private final Hooks hooks;
     private final Franchise franchise;
+    private final Election election;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final OneShort oneShort = new OneShort();
@@ -62,10 +65,11 @@ public final class RatisServer implements AutoCloseable {
         this.hooks = hooks;
         division = server.getDivision(groupId);
         franchise = new Franchise(server, division);
+        election = new Election(division, this::last, this::membership);
         RatisInternals.appendOnCallingThread(division);
     }
 
-    static RatisServer start(int self, RaftGroup group, RaftProperties properties, Transport transport, Hooks hooks)
+    static RatisServer start(int self, RaftGroup group, RaftProperties properties, ServerFactory transport, Hooks hooks)
             throws IOException {
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(Protos.peerId(self))
@@ -79,6 +83,7 @@ public final class RatisServer implements AutoCloseable {
         try {
             server.start();
             fresh.franchise.onOpened();
+            fresh.election.start();
         } catch (IOException | RuntimeException e) {
             fresh.close();
             throw e;
@@ -167,8 +172,12 @@ public final class RatisServer implements AutoCloseable {
         return ahead;
     }
 
-    /** Straight into the division, since the server's own method would go through a thread pool and wait. */
-    public long propose(long term, byte[] entry) {
+    /**
+     * Straight into the division, since the server's own method would go through a thread pool and wait.
+     *
+     * @param handingOver asked under the lock, so that no entry follows the one which a successor is told is the last
+     */
+    public long propose(long term, byte[] entry, AtomicBoolean handingOver) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
@@ -178,7 +187,7 @@ public final class RatisServer implements AutoCloseable {
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                 .build();
         synchronized (division) {
-            if (readyLeaderTerm() != term) {
+            if (readyLeaderTerm() != term || handingOver.get()) {
                 return ReplicatedLog.REFUSED;
             }
             try {
@@ -196,9 +205,7 @@ public final class RatisServer implements AutoCloseable {
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
         try {
             refuseIfItWouldUndoTheMembers(request);
-            CompletableFuture<AppendEntriesReplyProto> answer = server.appendEntriesAsync(request);
-            franchise.review();
-            return answer;
+            return server.appendEntriesAsync(request);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -239,7 +246,11 @@ public final class RatisServer implements AutoCloseable {
     }
 
     void takeOver(StartLeaderElectionRequestProto request) throws IOException {
-        server.startLeaderElection(request);
+        synchronized (division) {
+            if (server.startLeaderElection(request).getServerReply().getSuccess()) {
+                election.standAtOnce();
+            }
+        }
     }
 
     /** Stands at once, as if the last leader had asked. Ratis declines if a later term has begun since. */
@@ -253,7 +264,9 @@ public final class RatisServer implements AutoCloseable {
 
     /** Has a successor stand at once, if its log has reached the present end of this one. */
     StartLeaderElectionRequestProto takeOverRequest(int successor) {
-        return takeOverRequest(division.getMemberId(), Protos.peerId(successor));
+        synchronized (division) {
+ return takeOverRequest(division.getMemberId(), Protos.peerId(successor));
+}
     }
 
     private StartLeaderElectionRequestProto takeOverRequest(RaftGroupMemberId from, RaftPeerId to) {
@@ -261,12 +274,6 @@ public final class RatisServer implements AutoCloseable {
                 .setServerRequest(Protos.envelope(from, to))
                 .setLeaderLastEntry(Protos.termIndex(last()).toProto())
                 .build();
-    }
-
-    /** Blocks until the successor leads, or throws. */
-    public void transferTo(int successor, long timeoutMillis) throws IOException {
-        require(server.transferLeadership(new TransferLeadershipRequest(
-                clientId, server.getId(), groupId, calls.incrementAndGet(), Protos.peerId(successor), timeoutMillis)));
     }
 
     /**
@@ -314,6 +321,7 @@ public final class RatisServer implements AutoCloseable {
      */
     @Override
     public void close() throws IOException {
+        election.close();
         new Daemons("ratis-close").newThread(this::beginClosing).start();
         long startNanos = System.nanoTime();
         while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED || hooks.logThreadIsAlive()) {

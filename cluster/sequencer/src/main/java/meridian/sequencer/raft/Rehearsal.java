@@ -1,5 +1,6 @@
 package meridian.sequencer.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,7 +49,7 @@ final class Rehearsal {
                 transport,
                 new Hooks(Position.NONE, progress::release, progress::release, failure -> {}))) {
             for (int i = 0; progress.tryAcquire(PATIENCE_SECONDS, TimeUnit.SECONDS) && i < ENTRIES; i++) {
-                alone.propose(alone.term(), new byte[1]);
+                alone.propose(alone.term(), new byte[1], new AtomicBoolean());
             }
         }
     }

@@ -67,14 +67,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
         return canvass.requestVote(request);
     }
 
-    /** Ratis calls this under its lock and only logs the reply, so none is awaited. */
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-        peers.post(() -> peers.find(Protos.addressee(request.getServerRequest()))
-                .ifPresent(peer -> peer.tell(PeerFrame.Type.TAKE_OVER, request.toByteArray())));
-        return StartLeaderElectionReplyProto.newBuilder()
-                .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true))
-                .build();
+        throw new UnsupportedOperationException("a RaftMember hands over by itself");
     }
 
     @Override

@@ -1,5 +1,7 @@
 package meridian.sequencer.raft;
 
+import meridian.sequencer.rejoin.Membership;
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.InvocationHandler;
@@ -38,43 +40,43 @@ class FranchiseTest {
 
     /** It is admitted as the only voter, so that to stand is to lead. */
     @Test
+    void aNewcomerIsNotShutDownByItsTimerAndStandsOnceItIsAdmitted(@TempDir Path directory) throws Exception {
+        ClusterConfig cluster =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
+        RaftGroupId group = RaftGroupId.randomId();
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
+                Network network = node.newNetwork();
+                RatisServer server = newcomer(node, network, group)) {
+            Thread.sleep(4 * cluster.get(Setting.ELECTION_TIMEOUT_MS));
+            assertThat(server.followsIn(0)).as("its timer has run out").isFalse();
+            assertThat(server.isAlive()).isTrue();
+
+            server.append(admission(group, List.of(SELF))).join();
+
+            await("it leads", server::leads);
+        }
+    }
+
+    @Test
     void aNewcomerWhoseTimerRanOutJustAsItWasAdmittedStillStands(@TempDir Path directory) throws Exception {
         ClusterConfig cluster =
                 new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
         RaftGroupId group = RaftGroupId.randomId();
+        AtomicReference<Membership> noticed = new AtomicReference<>(Membership.UNKNOWN);
         try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
                 Network network = node.newNetwork();
-                RaftServer server = outsider(node, network, group)) {
+                RaftServer server = outsider(node, network, group);
+                Election election = new Election(server.getDivision(group), () -> new Position(1, 0), noticed::get)) {
             server.start();
             RaftServer.Division division = server.getDivision(group);
-            Franchise franchise = new Franchise(server, division);
-            franchise.onOpened();
+            new Franchise(server, division).onOpened();
+            election.start();
             server.appendEntries(admission(group, List.of(SELF)));
             await("its timer runs out", () -> division.getInfo().isCandidate());
 
-            franchise.review();
+            noticed.set(Membership.of(List.of(SELF)));
 
             await("it leads", () -> division.getInfo().isLeader());
-        }
-    }
-
-    /** A thread that stands still between opening the log and pausing elections. */
-    @Test
-    void aNewcomerIsNotShutDownByATimerThatRunsOutAsItsLogIsOpened(@TempDir Path directory) throws Exception {
-        ClusterConfig cluster =
-                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
-        RaftGroupId group = RaftGroupId.randomId();
-        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
-                Network network = node.newNetwork();
-                RaftServer server = outsider(node, network, group)) {
-            server.start();
-            RaftServer.Division division = server.getDivision(group);
-            long pastTheTimerMillis = 4 * cluster.get(Setting.ELECTION_TIMEOUT_MS);
-
-            new Franchise(slowToPause(server, pastTheTimerMillis), division).onOpened();
-
-            await("its timer runs out", () -> !division.getInfo().isFollower());
-            assertThat(division.getInfo().isAlive()).isTrue();
         }
     }
 
@@ -191,15 +193,13 @@ class FranchiseTest {
                 .build();
     }
 
-    private static RaftServer slowToPause(RaftServer server, long millis) {
-        InvocationHandler slowly = (proxy, method, arguments) -> {
-            if (method.getName().equals("leaderElectionManagement")) {
-                Thread.sleep(millis);
-            }
-            return method.invoke(server, arguments);
-        };
-        return (RaftServer)
-                Proxy.newProxyInstance(RaftServer.class.getClassLoader(), new Class<?>[] {RaftServer.class}, slowly);
+    private static RatisServer newcomer(LiveNode node, Network network, RaftGroupId group) throws Exception {
+        return RatisServer.start(
+                SELF,
+                RaftGroup.valueOf(group),
+                RatisSettings.of(node, node.config().directory().resolve("raft")),
+                transport(node, network),
+                new Hooks(Position.NONE, () -> {}, () -> {}, failure -> {}));
     }
 
     private static Transport transport(LiveNode node, Network network) {

@@ -1,5 +1,6 @@
 package meridian.sequencer.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ class ReopeningTest {
             runUntil(() -> member.server() != null && member.server().readyLeaderTerm() != ReplicatedLog.NOT_LEADING);
             RatisServer old = member.server();
             member.stallDisk(TimeUnit.MINUTES.toNanos(2));
-            long index = old.propose(old.term(), new byte[] {42});
+            long index = old.propose(old.term(), new byte[] {42}, new AtomicBoolean());
 
             new Thread(() -> CloseHelper.quietClose(old)).start();
             runUntil(() -> member.server() != old);
