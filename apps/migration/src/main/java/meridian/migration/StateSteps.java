@@ -89,7 +89,16 @@ final class StateSteps {
         state.get("session").addColumn("outdated");
         state.get("login").addColumn("firstSentInTimeline");
         for (String table : new String[] {"responseEnds", "feedEnds"}) {
-            state.add(table, "beforeTimeline0", "beforeTimeline1", "beforeTimeline2", "beforeTimeline3", "lastNumber0", "lastNumber1", "lastNumber2", "lastNumber3");
+            state.add(
+                    table,
+                    "beforeTimeline0",
+                    "beforeTimeline1",
+                    "beforeTimeline2",
+                    "beforeTimeline3",
+                    "lastNumber0",
+                    "lastNumber1",
+                    "lastNumber2",
+                    "lastNumber3");
         }
     }
 

@@ -1,14 +1,14 @@
 package meridian.client;
 
-import java.util.function.Consumer;
-import meridian.protocol.TimelineName;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.Credential;
+import meridian.protocol.TimelineName;
 
 /**
  * Who logs in, and where.
@@ -49,7 +49,12 @@ public record SessionConfig(
         }
     }
 
-    public SessionConfig(List<InetSocketAddress> gateways, int sessionId, String password, long firstResponse, Supplier<ClientNetwork> network) {
+    public SessionConfig(
+            List<InetSocketAddress> gateways,
+            int sessionId,
+            String password,
+            long firstResponse,
+            Supplier<ClientNetwork> network) {
         this(gateways, sessionId, password, firstResponse, network, "", timeline -> {});
     }
 
@@ -64,7 +69,8 @@ public record SessionConfig(
 
     /** The same with the timeline that it was last told of. The venue can then always tell whether it has lost any of them. */
     public SessionConfig resumingFrom(long responseNumber, String lastTimeline) {
-        return new SessionConfig(gateways, sessionId, password, responseNumber, network, lastTimeline, timelineListener);
+        return new SessionConfig(
+                gateways, sessionId, password, responseNumber, network, lastTimeline, timelineListener);
     }
 
     /** The listener is told of each new timeline before its first response, on the same thread. Keep it with their number. */

@@ -1,6 +1,5 @@
 package meridian.client;
 
-import meridian.protocol.soup.Notice;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -20,6 +19,7 @@ import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;

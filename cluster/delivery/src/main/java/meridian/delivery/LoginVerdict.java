@@ -1,7 +1,7 @@
 package meridian.delivery;
 
-import meridian.protocol.StreamHistory;
 import meridian.platform.LoginTickets;
+import meridian.protocol.StreamHistory;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -51,7 +51,8 @@ public record LoginVerdict(
     }
 
     public static LoginVerdict refusal(Access access, boolean current) {
-        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE, 0, 0, 0, StreamHistory.NONE);
+        return new LoginVerdict(
+                access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE, 0, 0, 0, StreamHistory.NONE);
     }
 
     public boolean admits() {
@@ -69,7 +70,9 @@ public record LoginVerdict(
                 bytes.getLong(offset + LAST_RESPONSE),
                 bytes.getLong(offset + TICKET),
                 bytes.getLong(offset + PASSWORD_MARK),
-                bytes.getInt(offset + ORDERS_PER_SECOND), bytes.getLong(offset + TIMELINE), StreamHistory.decode(bytes, offset + RESPONSES));
+                bytes.getInt(offset + ORDERS_PER_SECOND),
+                bytes.getLong(offset + TIMELINE),
+                StreamHistory.decode(bytes, offset + RESPONSES));
     }
 
     public void encode(MutableDirectBuffer bytes, int offset) {

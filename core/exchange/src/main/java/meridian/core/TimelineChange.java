@@ -40,7 +40,8 @@ final class TimelineChange {
     /** Everything that ends with a timeline ends here. */
     private void onTimelineStarted() {
         admin.members().onTimelineStarted();
-        state.instruments.forEach(id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
+        state.instruments.forEach(
+                id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
         admin.firms().onTimelineStarted();
     }

@@ -107,7 +107,8 @@ public final class Envelope {
 
     /** Sets its deadline or its time of observation, if it takes either, to {@link #EXPIRED}. */
     public static void expire(MutableDirectBuffer request, int offset, int length) {
-        int field = takesDeadline(request, offset, length) ? DEADLINE_OFFSET : observationField(request, offset, length);
+        int field =
+                takesDeadline(request, offset, length) ? DEADLINE_OFFSET : observationField(request, offset, length);
         if (field != 0) {
             request.putLong(offset + field, EXPIRED, LITTLE_ENDIAN);
         }

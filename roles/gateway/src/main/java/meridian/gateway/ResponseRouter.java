@@ -1,6 +1,5 @@
 package meridian.gateway;
 
-import meridian.protocol.sbe.TimelineEndedDecoder;
 import java.util.Arrays;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
@@ -15,6 +14,7 @@ import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.LoggedOutDecoder;
 import meridian.protocol.sbe.LoginMadeByDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.TimelineEndedDecoder;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.serve.FrontEnds;

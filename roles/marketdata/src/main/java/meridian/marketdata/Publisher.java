@@ -1,9 +1,9 @@
 package meridian.marketdata;
 
-import meridian.delivery.topics.FeedHistory;
 import meridian.core.Core;
 import meridian.delivery.Question;
 import meridian.delivery.topics.BookRange;
+import meridian.delivery.topics.FeedHistory;
 import meridian.delivery.topics.FeedNumbers;
 import meridian.marketdata.display.Display;
 import meridian.platform.NodeRole;

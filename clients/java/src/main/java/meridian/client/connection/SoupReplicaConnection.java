@@ -1,16 +1,16 @@
 package meridian.client.connection;
 
-import meridian.protocol.soup.MalformedPacketException;
-import meridian.protocol.soup.LoginAccepted;
-import meridian.protocol.TimelineName;
 import java.net.InetSocketAddress;
 import java.util.List;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.MalformedPacketException;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
@@ -78,7 +78,8 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
 
     private void onAccepted(DirectBuffer packet, int offset, int length) {
         try {
-            timeline = TimelineName.parse(LoginAccepted.decode(packet, offset, length).session());
+            timeline = TimelineName.parse(
+                    LoginAccepted.decode(packet, offset, length).session());
         } catch (MalformedPacketException e) {
             moveOn(e.getMessage());
             return;

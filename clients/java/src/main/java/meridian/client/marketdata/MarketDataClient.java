@@ -1,6 +1,5 @@
 package meridian.client.marketdata;
 
-import meridian.protocol.TimelineName;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.net.InetSocketAddress;
@@ -9,6 +8,7 @@ import meridian.client.connection.SoupReplicaConnection;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.ConflatedLevelsDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -76,7 +76,8 @@ public final class MarketDataClient extends SoupReplicaConnection {
         if (instrumentId != (short) instrumentId || subscriptions.containsKey(instrumentId)) {
             throw new IllegalArgumentException("instrument " + instrumentId + " is out of range or subscribed to");
         }
-        Subscription subscription = new Subscription(view, fromNumber, TimelineName.parse(TimelineName.requireValid(timeline)));
+        Subscription subscription =
+                new Subscription(view, fromNumber, TimelineName.parse(TimelineName.requireValid(timeline)));
         subscriptions.put(instrumentId, subscription);
         if (connected()) {
             sendSubscribe(instrumentId, subscription);
@@ -99,7 +100,9 @@ public final class MarketDataClient extends SoupReplicaConnection {
     /** The timeline that {@link #nextNumber} counts in, or an empty text if that is unknown. */
     public String timeline(int instrumentId) {
         Subscription subscription = subscriptions.get(instrumentId);
-        return subscription == null || subscription.timeline == TimelineName.NONE ? "" : TimelineName.format(subscription.timeline);
+        return subscription == null || subscription.timeline == TimelineName.NONE
+                ? ""
+                : TimelineName.format(subscription.timeline);
     }
 
     @Override
@@ -163,6 +166,7 @@ public final class MarketDataClient extends SoupReplicaConnection {
         send(request(new SubscribeEncoder())
                 .instrumentId((short) instrumentId)
                 .view(subscription.view)
-                .fromNumber(subscription.next).timeline(subscription.timeline));
+                .fromNumber(subscription.next)
+                .timeline(subscription.timeline));
     }
 }

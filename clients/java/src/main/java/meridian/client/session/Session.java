@@ -1,6 +1,5 @@
 package meridian.client.session;
 
-import meridian.protocol.TimelineName;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
@@ -11,6 +10,7 @@ import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.soup.LoginRequest;

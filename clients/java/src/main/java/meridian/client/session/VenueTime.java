@@ -1,7 +1,5 @@
 package meridian.client.session;
 
-import meridian.protocol.soup.OrderEntry;
-
 /**
  * Estimates venue time from the stamps on responses and the local monotonic clock, so the local wall clock may be as wrong
  * as it likes. A stamp was made before its response arrived and, on an outcome, after its request left.

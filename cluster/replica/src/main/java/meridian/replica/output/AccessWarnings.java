@@ -1,6 +1,5 @@
 package meridian.replica.output;
 
-import meridian.protocol.sbe.TimelineEndedEncoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import meridian.core.Core;
@@ -15,6 +14,7 @@ import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.LoginMadeByEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.TimelineEndedEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 

@@ -1,6 +1,5 @@
 package meridian.replica.serve;
 
-import meridian.protocol.StreamHistory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -17,6 +16,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.protocol.Channel;
 import meridian.protocol.PasswordMark;
+import meridian.protocol.StreamHistory;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.serve.PasswordChecks.Result;
@@ -82,7 +82,11 @@ public final class FrontEnds {
         replica.ask(
                 core -> {
                     SessionView session = core.session(claim.sessionId());
-                    return new Found(session, session == null ? 0 : core.lastNumber(counted, session.id()), core.control().timelineId(), core.control().responseHistory(claim.sessionId()));
+                    return new Found(
+                            session,
+                            session == null ? 0 : core.lastNumber(counted, session.id()),
+                            core.control().timelineId(),
+                            core.control().responseHistory(claim.sessionId()));
                 },
                 found -> {
                     Result password = compare(question, claim, found.session(), () -> check(question, claim, then));
@@ -127,7 +131,9 @@ public final class FrontEnds {
                 authentic ? found.lastResponse() : 0,
                 access == Access.ADMITTED ? ticket(frontEndId, session, mark) : LoginTickets.NONE,
                 mark,
-                session.ordersPerSecond(), found.timelineId(), authentic ? found.responses() : StreamHistory.NONE);
+                session.ordersPerSecond(),
+                found.timelineId(),
+                authentic ? found.responses() : StreamHistory.NONE);
     }
 
     private boolean isRecent() {

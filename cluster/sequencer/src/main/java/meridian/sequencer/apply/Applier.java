@@ -10,6 +10,7 @@ import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Numbering;
+import meridian.sequencer.numbering.Stamp;
 import meridian.sequencer.raft.Committed;
 import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
@@ -72,6 +73,7 @@ public final class Applier implements Duty, Standing {
     private volatile boolean suspect;
     private volatile long rebuilds;
     private volatile long stampNanos;
+    private volatile long leadNanos;
     private volatile long inputTerm;
     private volatile Checkpoint putBack;
     private volatile boolean corruptionOrdered;
@@ -144,6 +146,7 @@ public final class Applier implements Duty, Standing {
             inputTerm = entry.position().term();
             Block block = numbering.apply(input);
             followedLeader = followedLeader || inputTerm == raft.term();
+            leadNanos = Entry.leadNanos(input);
             stampNanos = Math.max(stampNanos, Entry.timeNanos(input));
             if (block != null) {
                 timelines.save(numbering.timelines());
@@ -281,6 +284,7 @@ public final class Applier implements Duty, Standing {
         numbering = new Numbering(checkpoint.state());
         applied = checkpoint.position();
         inputTerm = NO_TERM;
+        leadNanos = checkpoint.state().leadNanos();
         stampNanos = checkpoint.state().timeNanos();
         membership = checkpoint.membership();
         fingerprints.restartAt(applied.index(), numbering.fingerprint(), numbering.sequence());
@@ -358,9 +362,9 @@ public final class Applier implements Duty, Standing {
         return inputTerm == term;
     }
 
-    /** The latest time in the entries so far, or 0. */
-    public long stampNanos() {
-        return stampNanos;
+    /** The latest in the entries so far. */
+    public Stamp stamp() {
+        return new Stamp(stampNanos, leadNanos);
     }
 
     public CheckpointFile checkpoints() {

@@ -12,7 +12,7 @@ import meridian.sequencer.rejoin.Position;
 public record Checkpoint(Position position, Membership membership, NumberingState state) implements RaftMember.Base {
     static final Checkpoint NONE = new Checkpoint(Position.NONE, Membership.UNKNOWN, NumberingState.EMPTY);
 
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
 
     byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(

@@ -100,7 +100,7 @@ public final class Consensus implements Duty {
         leadership = new Leadership(node, peers, raft, guard, survey, links, continuity, time.venueClock());
         relays = new RelayCheck(node, network, applier);
         intake = new Intake(
-                leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
+                leadership, time.venueClock(), node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
     }
@@ -145,7 +145,7 @@ public final class Consensus implements Duty {
             time.review(
                     survey.since(openedNanos),
                     ratis.membership().voters(),
-                    Math.max(raft.stampAtOpeningNanos(), applier.stampNanos()));
+                    raft.stampAtOpening().orLater(applier.stamp()));
             relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
             observeTimeline(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
@@ -222,7 +222,6 @@ public final class Consensus implements Duty {
         set(flags, Flag.DISK_STUCK, raft.isDiskStuck());
         set(flags, Flag.TIME_AGREED, time.venueClock().basis() == VenueClock.Basis.AGREEMENT);
         set(flags, Flag.TIME_FROM_LOG, time.venueClock().basis() == VenueClock.Basis.LOG);
-        set(flags, Flag.OUTAGE_ALLOWED_FOR, time.venueClock().hasAllowedForOutage());
         Optional<RelayCheck.Finding> finding = relays.findingFor(last);
         set(flags, Flag.RELAYS_UNCHECKED, finding.isEmpty());
         set(flags, Flag.RELAY_AHEAD, finding.flatMap(RelayCheck.Finding::relay).isPresent());

@@ -6,6 +6,7 @@ import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.intake.VenueClock.Basis;
+import meridian.sequencer.numbering.Stamp;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
 
@@ -32,19 +33,18 @@ public final class Timekeeper {
 
     /**
      * @param answers since the log was opened. An offset does not age
-     * @param stampNanos the latest time known to be in the log, or 0
+     * @param stamp the latest known to be in the log
      */
-    void review(List<Survey.Heard> answers, List<Integer> voters, long stampNanos) {
+    void review(List<Survey.Heard> answers, List<Integer> voters, Stamp stamp) {
+        long nowNanos = clock.nanoTime();
         List<Survey.Heard> usable = answers.stream()
                 .filter(heard -> heard.answeredNanos() - heard.askedNanos() <= SLOWEST_ANSWER_NANOS)
                 .filter(heard -> voters.contains(heard.report().id()))
                 .toList();
         usable.forEach(heard -> venueClock.onPeer(
-                heard.report().venueNanos() - heard.answeredNanos(),
-                basisOf(heard.report()),
-                heard.report().is(Flag.OUTAGE_ALLOWED_FOR)));
-        if (stampNanos > 0) {
-            venueClock.onStamped(stampNanos - clock.nanoTime());
+                heard.report().venueNanos() - heard.answeredNanos(), basisOf(heard.report()), nowNanos));
+        if (stamp.timeNanos() > 0) {
+            venueClock.onStamped(stamp.timeNanos(), stamp.leadNanos(), nowNanos);
         }
         if (!voters.isEmpty()) {
             venueClock.adjust(
@@ -52,7 +52,8 @@ public final class Timekeeper {
                     usable.stream()
                             .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
                             .toArray(),
-                    voters.size());
+                    voters.size(),
+                    nowNanos);
         }
         announceRefusal();
     }
@@ -62,7 +63,7 @@ public final class Timekeeper {
         if (seconds != 0 && !refusing) {
             String way = seconds > 0
                     ? " s ahead of venue time, which runs on. If they are right, `meridian accept-time`"
-                    : " s behind venue time, which runs on";
+                    : " s behind venue time, which runs 0.2% slow until they have caught up";
             node.admin().event("clock", 0, "a majority of the clocks is " + Math.abs(seconds) + way);
         }
         refusing = seconds != 0;

@@ -3,7 +3,6 @@ package meridian.sequencer.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
@@ -33,7 +32,7 @@ public final class Intake implements LinkHandler {
     private static final NodeRole[] ROLES = NodeRole.values();
 
     private final ReplicatedLog log;
-    private final LongUnaryOperator venueTime;
+    private final VenueClock venueClock;
     private final long intervalNanos;
     private final IngressFrames frames = new IngressFrames();
     private final List<Submitter> submitters = new ArrayList<>();
@@ -53,13 +52,12 @@ public final class Intake implements LinkHandler {
     private long cycleNanos;
 
     /**
-     * @param venueTime from the monotonic clock's reading to venue time
      * @param intervalNanos the least time from one entry to the next, unless that is full
      */
-    public Intake(ReplicatedLog log, LongUnaryOperator venueTime, long intervalNanos) {
+    public Intake(ReplicatedLog log, VenueClock venueClock, long intervalNanos) {
         this.intervalNanos = intervalNanos;
         this.log = log;
-        this.venueTime = venueTime;
+        this.venueClock = venueClock;
     }
 
     /** Logs what has been gathered as soon as the disk is free: a second entry would only queue behind the fsync. */
@@ -157,7 +155,7 @@ public final class Intake implements LinkHandler {
     }
 
     private void appendNext(boolean tick, long nowNanos) {
-        Entry.putHeader(next, tick, venueTime.applyAsLong(nowNanos));
+        Entry.putHeader(next, tick, venueClock.timeNanos(nowNanos), venueClock.leadNanos());
         Entry.seal(next, nextBytes);
         byte[] entry = new byte[nextBytes];
         next.getBytes(0, entry);
@@ -171,7 +169,9 @@ public final class Intake implements LinkHandler {
 
     /** No batch has been gathered yet, since the reign began in this very call of {@link #propose}. */
     private void beginTimeline(long nowNanos) {
-        if (append(Entry.beginning(log.timelineToBegin(), venueTime.applyAsLong(nowNanos)), nowNanos)) {
+        if (append(
+                Entry.beginning(log.timelineToBegin(), venueClock.timeNanos(nowNanos), venueClock.leadNanos()),
+                nowNanos)) {
             termOfNewestTimeline = term;
         }
     }

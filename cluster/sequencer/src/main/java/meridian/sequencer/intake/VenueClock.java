@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  * The time that a leader stamps: its monotonic clock, set by a majority of the members' wall clocks. One wild clock is
  * outvoted; with no majority, time runs on. Every member keeps one, ready to lead.
  *
- * <p>Venue time never goes back, so after a wrong step forward it would stand still until the world had caught up. A shared
- * time server can mislead a majority, so a long step is not taken until an operator accepts it.
+ * <p>It never steps back. While it is ahead of the clocks it runs a little slow, and each entry records that <em>lead</em> for a cold
+ * start. A shared time server can mislead a majority, so a long step forward is not taken until an operator accepts it.
  *
  * <p>A clock is given as its <em>offset</em>: its time less this member's monotonic time. Any thread may call.
  */
@@ -17,15 +17,10 @@ public final class VenueClock {
     static final long TOLERANCE_NANOS = 250_000_000;
 
     static final long LONGEST_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     /** When every member has restarted, no monotonic clock has measured the outage. */
     static final long LONGEST_OUTAGE_NANOS = TimeUnit.DAYS.toNanos(1);
-
-    /**
-     * The most that is allowed for an outage whose length the clocks do not settle, if a majority says that so much has passed.
-     * Index prices age in venue time, and those from before must not count as fresh.
-     */
-    static final long UNMEASURED_OUTAGE_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /** It loses one nanosecond in so many. Any more, and an idle client's estimate would drift too far between two notices. */
+    static final long SLEW = 500;
 
     /** What the time rests on, weakest first. */
     public enum Basis {
@@ -35,95 +30,113 @@ public final class VenueClock {
         AGREEMENT
     }
 
-    private volatile long offsetNanos;
+    /** From that moment the offset sinks to the floor, and stays there. */
+    private record Course(long sinceNanos, long startNanos, long floorNanos) {
+        static Course steady(long offsetNanos) {
+            return new Course(0, offsetNanos, offsetNanos);
+        }
+
+        long offsetAt(long nowNanos) {
+            return Math.max(floorNanos, startNanos - Math.max(0, nowNanos - sinceNanos) / SLEW);
+        }
+    }
+
+    private volatile Course course;
     private volatile Basis basis = Basis.OWN_CLOCK;
     private volatile boolean heardMajority;
-    private volatile boolean outageNoted;
+    private volatile long leadNanos;
+    /** False while the lead is still that of the newest entry. */
+    private boolean leadIsMeasured;
+
     private volatile long ownErrorNanos;
     private volatile long refusedStepNanos;
 
     /** The own clock stands in only until there is anything better. */
     public VenueClock(long ownOffsetNanos) {
-        offsetNanos = ownOffsetNanos;
+        course = Course.steady(ownOffsetNanos);
     }
 
-    public long timeNanos(long monotonicNanos) {
-        return monotonicNanos + offsetNanos;
+    public long timeNanos(long nowNanos) {
+        return nowNanos + course.offsetAt(nowNanos);
+    }
+
+    /** How far venue time was ahead of the clocks, when a majority last agreed. It is negative while a step is refused. */
+    public long leadNanos() {
+        return leadNanos;
     }
 
     public Basis basis() {
         return basis;
     }
 
-    /** Whether {@link #UNMEASURED_OUTAGE_NANOS} is in its time already, by its own doing or a peer's. */
-    public boolean hasAllowedForOutage() {
-        return outageNoted;
-    }
-
-    /** Until then it may have missed a whole outage, and a stamp would make the prices from before that look new. */
+    /** Until then it may have missed an outage that the clocks could measure. */
     public boolean isSet() {
         return heardMajority || basis == Basis.AGREEMENT;
     }
 
     /** An entry has been stamped with this time, so it is no earlier now. */
-    public synchronized void onStamped(long stampOffsetNanos) {
-        if (basis == Basis.OWN_CLOCK) {
-            offsetNanos = stampOffsetNanos;
-            basis = Basis.LOG;
-        } else if (stampOffsetNanos > offsetNanos) {
-            offsetNanos = stampOffsetNanos;
+    public synchronized void onStamped(long stampNanos, long stampLeadNanos, long nowNanos) {
+        leadNanos = leadIsMeasured ? leadNanos : stampLeadNanos;
+        notBefore(stampNanos - nowNanos, Basis.LOG, nowNanos);
+    }
+
+    /** A member that has seen no agreement since its start goes by the venue time of a peer that has more than its own clock. */
+    public synchronized void onPeer(long venueOffsetNanos, Basis peerBasis, long nowNanos) {
+        if (basis != Basis.AGREEMENT && peerBasis != Basis.OWN_CLOCK) {
+            notBefore(venueOffsetNanos, peerBasis, nowNanos);
         }
     }
 
-    /** A member that has seen no agreement since its start goes by the venue time of a peer that knows better. */
-    public synchronized void onPeer(long venueOffsetNanos, Basis peerBasis, boolean allowsForOutage) {
-        if (peerBasis == Basis.LOG && basis != Basis.AGREEMENT) {
-            onStamped(venueOffsetNanos);
-            outageNoted |= allowsForOutage;
-        } else if (peerBasis.compareTo(basis) > 0) {
-            offsetNanos = venueOffsetNanos;
-            basis = peerBasis;
+    private void notBefore(long offsetNanos, Basis source, long nowNanos) {
+        if (basis == Basis.OWN_CLOCK || offsetNanos > course.offsetAt(nowNanos)) {
+            course = Course.steady(offsetNanos);
+        }
+        if (source.compareTo(basis) > 0) {
+            basis = source;
         }
     }
 
     /** @param peerOffsetsNanos the wall clocks of the other members, as last heard */
-    public synchronized void adjust(long ownOffsetNanos, long[] peerOffsetsNanos, int members) {
+    public synchronized void adjust(long ownOffsetNanos, long[] peerOffsetsNanos, int members, long nowNanos) {
         long[] offsets = Arrays.copyOf(peerOffsetsNanos, peerOffsetsNanos.length + 1);
         offsets[peerOffsetsNanos.length] = ownOffsetNanos;
         Arrays.sort(offsets);
         long median = offsets[(offsets.length - 1) / 2];
         int majority = members / 2 + 1;
         if (agreeing(offsets, ownOffsetNanos) >= majority) {
-            stepTo(ownOffsetNanos);
+            follow(ownOffsetNanos, nowNanos);
         } else if (agreeing(offsets, median) >= majority) {
-            stepTo(median);
+            follow(median, nowNanos);
         } else {
             refusedStepNanos = 0;
             if (basis == Basis.OWN_CLOCK && offsets.length >= Math.max(members, 3)) {
-                offsetNanos = median; // A new cluster has to begin somewhere.
+                course = Course.steady(median); // A new cluster has to begin somewhere.
             }
         }
-        if (basis == Basis.LOG && !outageNoted && offsets.length >= majority) {
-            long passedNanos = offsets[offsets.length - majority] - offsetNanos;
-            outageNoted = passedNanos > LONGEST_STEP_NANOS;
-            offsetNanos += outageNoted ? Math.min(passedNanos, UNMEASURED_OUTAGE_NANOS) : 0;
-        }
-        ownErrorNanos = ownOffsetNanos - offsetNanos;
+        ownErrorNanos = ownOffsetNanos - course.offsetAt(nowNanos);
         heardMajority |= offsets.length >= majority;
     }
 
-    private void stepTo(long agreedOffsetNanos) {
-        long stepNanos = agreedOffsetNanos - offsetNanos;
-        long longestNanos = basis == Basis.LOG ? LONGEST_OUTAGE_NANOS : LONGEST_STEP_NANOS;
-        boolean credible = basis == Basis.OWN_CLOCK || (-LONGEST_STEP_NANOS <= stepNanos && stepNanos <= longestNanos);
-        refusedStepNanos = credible ? 0 : stepNanos;
-        if (credible) {
-            offsetNanos = agreedOffsetNanos;
+    private void follow(long agreedNanos, long nowNanos) {
+        long offsetNanos = basis == Basis.OWN_CLOCK ? agreedNanos : course.offsetAt(nowNanos);
+        boolean resumes = basis == Basis.LOG && !leadIsMeasured && isCredible(agreedNanos + leadNanos - offsetNanos);
+        long wantedNanos = resumes ? agreedNanos + leadNanos : agreedNanos;
+        if (isCredible(wantedNanos - offsetNanos)) {
+            offsetNanos = Math.max(offsetNanos, wantedNanos);
             basis = Basis.AGREEMENT;
         }
+        course = new Course(nowNanos, offsetNanos, Math.min(offsetNanos, agreedNanos));
+        leadNanos = offsetNanos - agreedNanos;
+        leadIsMeasured = true;
+        refusedStepNanos = Math.abs(leadNanos) > LONGEST_STEP_NANOS ? -leadNanos : 0;
     }
 
-    /** How far a majority of clocks is ahead of venue time, if that is too far to follow; otherwise 0. */
+    private boolean isCredible(long stepNanos) {
+        long longestNanos = basis == Basis.LOG ? LONGEST_OUTAGE_NANOS : LONGEST_STEP_NANOS;
+        return -LONGEST_STEP_NANOS <= stepNanos && stepNanos <= longestNanos;
+    }
+
+    /** How far a majority of clocks is ahead of venue time, if that is more than a step either way; otherwise 0. */
     public long refusedStepNanos() {
         return refusedStepNanos;
     }
@@ -137,8 +150,9 @@ public final class VenueClock {
                             ? "no majority of clocks is waiting to be followed"
                             : "the clocks are behind venue time, which never goes back");
         }
-        offsetNanos += stepNanos;
+        course = Course.steady(course.floorNanos() + stepNanos);
         basis = Basis.AGREEMENT;
+        leadNanos = 0;
         refusedStepNanos = 0;
         return stepNanos;
     }

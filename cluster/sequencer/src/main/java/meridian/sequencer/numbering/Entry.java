@@ -9,32 +9,35 @@ import org.agrona.concurrent.UnsafeBuffer;
  * What the leader puts in one Raft entry.
  *
  * <pre>
- * u8 format, u8 tick (0 or 1), i64 the leader's venue time, i32 how many bits of the batches are 0, batches
+ * u8 format, u8 tick (0 or 1), i64 the leader's venue time, i64 its lead over the clocks,
+ * i32 how many bits of the batches are 0, batches
  * </pre>
  *
  * An entry that begins a timeline has 2 in place of the tick, and a {@link TimelineStart} in place of the batches.
  */
 public final class Entry {
-    public static final int HEADER_BYTES = 14;
+    public static final int HEADER_BYTES = 22;
     public static final int MAX_BYTES = Miniature.size(1 << 20, 4 << 10);
 
-    private static final byte FORMAT = 3;
+    private static final byte FORMAT = 4;
     private static final byte BEGINS_TIMELINE = 2;
     private static final int TICK = 1;
     private static final int TIME = 2;
-    private static final int ZERO_BITS = 10;
+    private static final int LEAD = 10;
+    private static final int ZERO_BITS = 18;
 
     private Entry() {}
 
-    public static void putHeader(MutableDirectBuffer entry, boolean tick, long timeNanos) {
+    public static void putHeader(MutableDirectBuffer entry, boolean tick, long timeNanos, long leadNanos) {
         entry.putByte(0, FORMAT);
         entry.putByte(TICK, (byte) (tick ? 1 : 0));
         entry.putLong(TIME, timeNanos);
+        entry.putLong(LEAD, leadNanos);
     }
 
-    public static byte[] beginning(TimelineStart start, long timeNanos) {
+    public static byte[] beginning(TimelineStart start, long timeNanos, long leadNanos) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[HEADER_BYTES + TimelineStart.BYTES]);
-        putHeader(entry, false, timeNanos);
+        putHeader(entry, false, timeNanos, leadNanos);
         entry.putByte(TICK, BEGINS_TIMELINE);
         start.encode(entry, HEADER_BYTES);
         seal(entry, entry.capacity());
@@ -78,6 +81,10 @@ public final class Entry {
 
     static boolean ticks(DirectBuffer entry) {
         return entry.getByte(TICK) != 0;
+    }
+
+    public static long leadNanos(DirectBuffer entry) {
+        return entry.getLong(LEAD);
     }
 
     public static long timeNanos(DirectBuffer entry) {

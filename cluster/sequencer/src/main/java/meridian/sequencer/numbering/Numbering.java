@@ -42,6 +42,7 @@ public final class Numbering {
     private long sequence;
     private long digest;
     private long timeNanos;
+    private long leadNanos;
     private long retainFrom;
     private long fingerprint;
     private Timelines timelines;
@@ -52,6 +53,7 @@ public final class Numbering {
         sequence = state.sequence();
         digest = state.digest();
         timeNanos = state.timeNanos();
+        leadNanos = state.leadNanos();
         retainFrom = state.retainFrom();
         fingerprint = state.fingerprint();
         timelines = state.timelines();
@@ -62,6 +64,7 @@ public final class Numbering {
     public Block apply(DirectBuffer entry) {
         Entry.requireKnownFormat(entry);
         timeNanos = Math.max(timeNanos, Entry.timeNanos(entry));
+        leadNanos = Entry.leadNanos(entry);
         block.begin(sequence + 1, digest);
         if (Entry.beginsTimeline(entry)) {
             beginTimeline(TimelineStart.decode(entry, Entry.HEADER_BYTES));
@@ -280,7 +283,8 @@ public final class Numbering {
                 tableHash(),
                 sessions.copyOfCells(),
                 submitters.copyOfCells(),
-                timelines);
+                timelines,
+                leadNanos);
     }
 
     /** For fault injection: moves every high-water mark and the time, as damaged memory might. */

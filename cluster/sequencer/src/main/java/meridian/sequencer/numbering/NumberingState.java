@@ -14,9 +14,10 @@ public record NumberingState(
         long tableHash,
         long[] sessions,
         long[] submitters,
-        Timelines timelines) {
+        Timelines timelines,
+        long leadNanos) {
     public static final NumberingState EMPTY =
-            new NumberingState(0, Block.INITIAL_DIGEST, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
+            new NumberingState(0, Block.INITIAL_DIGEST, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE, 0);
 
     /** False if a row was changed behind the running hash's back. */
     public boolean isIntact() {
@@ -24,7 +25,7 @@ public record NumberingState(
     }
 
     public int encodedBytes() {
-        return (6 + sessions.length + submitters.length) * Long.BYTES + 2 * Integer.BYTES + timelines.encodedBytes();
+        return (7 + sessions.length + submitters.length) * Long.BYTES + 2 * Integer.BYTES + timelines.encodedBytes();
     }
 
     public void encode(ByteBuffer out) {
@@ -33,6 +34,7 @@ public record NumberingState(
         putCells(out, sessions);
         putCells(out, submitters);
         timelines.encode(out);
+        out.putLong(leadNanos);
     }
 
     public static NumberingState decode(ByteBuffer in) {
@@ -45,7 +47,8 @@ public record NumberingState(
                 in.getLong(),
                 getCells(in),
                 getCells(in),
-                Timelines.decode(in));
+                Timelines.decode(in),
+                in.getLong());
     }
 
     private static void putCells(ByteBuffer out, long[] cells) {

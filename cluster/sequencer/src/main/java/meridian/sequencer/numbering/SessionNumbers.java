@@ -27,6 +27,7 @@ public record SessionNumbers(int sessionId, long epoch, boolean loggedIn, long l
                 table.hash(),
                 table.copyOfCells(),
                 new long[0],
-                Timelines.NONE);
+                Timelines.NONE,
+                0);
     }
 }

@@ -146,7 +146,9 @@ final class Election implements AutoCloseable {
 
     private Outcome count(Round round, CompletionService<Vote> votes, int asked) throws InterruptedException {
         long timeoutMillis = ThreadLocalRandom.current()
-                .nextLong(division.properties().minRpcTimeoutMs(), division.properties().maxRpcTimeoutMs() + 1L);
+                .nextLong(
+                        division.properties().minRpcTimeoutMs(),
+                        division.properties().maxRpcTimeoutMs() + 1L);
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         List<Integer> granted = new ArrayList<>(List.of(self));
         List<Integer> possible = new ArrayList<>(round.members().everybody());

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.sequencer.numbering.Entry;
+import meridian.sequencer.numbering.Stamp;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
@@ -52,7 +53,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private volatile RatisServer server;
     private volatile boolean markedLost;
     private volatile boolean closed;
-    private volatile long stampAtOpeningNanos;
+    private volatile Stamp stampAtOpening = Stamp.NONE;
     private volatile long syncedTerm;
     private boolean everOpened;
     private long announcedIndex;
@@ -172,9 +173,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
         RaftLog log = opened.log();
-        stampAtOpeningNanos = LogReads.newestInput(log, input -> input.remaining() >= Entry.HEADER_BYTES)
-                .map(input -> Entry.timeNanos(new UnsafeBuffer(input, input.position(), input.remaining())))
-                .orElse(0L);
+        stampAtOpening = LogReads.newestInput(log, input -> input.remaining() >= Entry.HEADER_BYTES)
+                .map(input -> Stamp.of(new UnsafeBuffer(input, input.position(), input.remaining())))
+                .orElse(Stamp.NONE);
         syncedTerm = 0;
         onSynced(opened);
         RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(result.server(), wakeCommitThread));
@@ -354,9 +355,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         disk.review(open.last().index(), open.flushedIndex(), nowNanos);
     }
 
-    /** The time in the newest entry that the log held when it was opened, or 0. */
-    public long stampAtOpeningNanos() {
-        return stampAtOpeningNanos;
+    /** Of the newest entry that the log held when it was opened. */
+    public Stamp stampAtOpening() {
+        return stampAtOpening;
     }
 
     public boolean isSealed() {

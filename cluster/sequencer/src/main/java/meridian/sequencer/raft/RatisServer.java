@@ -1,11 +1,10 @@
 package meridian.sequencer.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.ratis.server.ServerFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import meridian.platform.Daemons;
@@ -30,10 +29,10 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -265,8 +264,8 @@ public final class RatisServer implements AutoCloseable {
     /** Has a successor stand at once, if its log has reached the present end of this one. */
     StartLeaderElectionRequestProto takeOverRequest(int successor) {
         synchronized (division) {
- return takeOverRequest(division.getMemberId(), Protos.peerId(successor));
-}
+            return takeOverRequest(division.getMemberId(), Protos.peerId(successor));
+        }
     }
 
     private StartLeaderElectionRequestProto takeOverRequest(RaftGroupMemberId from, RaftPeerId to) {

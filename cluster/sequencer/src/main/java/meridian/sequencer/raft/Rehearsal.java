@@ -1,11 +1,11 @@
 package meridian.sequencer.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.platform.Node;
 import meridian.sequencer.rejoin.Position;
 import org.apache.ratis.protocol.RaftGroup;

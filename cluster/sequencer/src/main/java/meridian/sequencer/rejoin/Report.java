@@ -57,8 +57,6 @@ public record Report(
         RELAYS_UNCHECKED,
         /** A relay holds records that its log would not give. */
         RELAY_AHEAD,
-        /** Its venue time already allows for an outage whose length the clocks did not settle. */
-        OUTAGE_ALLOWED_FOR,
         /** Its process has applied a live leader's input, and has forgotten nothing since. */
         IN_TIMELINE,
         /** The cluster was founded on its disk, and it has yet to hear of any log with entries. */

@@ -102,7 +102,7 @@ class ReadinessTest implements CommittedLog {
                 Network network = other.newNetwork();
                 StreamLog lost = StreamLog.open(other)) {
             CheckpointFile file = new CheckpointFile(other, lost);
-            var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
+            var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE, 0);
             file.save(new Checkpoint(entries.get(99), Membership.of(List.of(1, 2, 3)), state));
             CheckpointExchange exchange = new CheckpointExchange(new Peers(other, network), file);
             committedIndex = ENTRIES_AT_START - 1;
@@ -118,7 +118,7 @@ class ReadinessTest implements CommittedLog {
     /** Files that end before the checkpoint may be left from a fetch that a restart has cut short. */
     @Test
     void norWhileItsFilesEndBeforeItsCheckpoint() throws IOException {
-        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
+        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE, 0);
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
                 Network network = other.newNetwork();
                 StreamLog lost = StreamLog.open(other)) {
@@ -135,7 +135,7 @@ class ReadinessTest implements CommittedLog {
     @Test
     void norWhileItFetchesUpToAnotherCheckpoint() throws IOException {
         Membership members = Membership.of(List.of(1, 2, 3));
-        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
+        var state = new NumberingState(100, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE, 0);
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
                 Network network = other.newNetwork();
                 StreamLog stream = StreamLog.open(other)) {
@@ -160,7 +160,7 @@ class ReadinessTest implements CommittedLog {
 
     @Test
     void norAfterARestartWithFetchedBlocksBeyondItsCheckpoint() throws IOException {
-        var state = new NumberingState(1, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
+        var state = new NumberingState(1, 7, 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE, 0);
         try (LiveNode other = LiveNode.embedded(node.cluster(), "sequencer-2");
                 Network network = other.newNetwork();
                 StreamLog foreign = StreamLog.open(other)) {
@@ -202,7 +202,7 @@ class ReadinessTest implements CommittedLog {
     @Override
     public Committed committed(long index) {
         byte[] tick = new byte[Entry.HEADER_BYTES];
-        Entry.putHeader(new UnsafeBuffer(tick), true, index);
+        Entry.putHeader(new UnsafeBuffer(tick), true, index, 0);
         return index > committedIndex ? null : new Committed(entries.get((int) index), ByteBuffer.wrap(tick), null);
     }
 

@@ -57,7 +57,7 @@ class StreamRefillTest {
             soundLog.restartAfter(SOUND_START, 7);
             extend(soundLog, CHECKPOINT, 0);
             var target = new NumberingState(
-                    CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
+                    CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE, 0);
 
             try (StreamRefill refill = new StreamRefill(empty, network, log, target)) {
                 serve(foreign, StreamLog.open(foreign));
@@ -96,7 +96,7 @@ class StreamRefillTest {
             soundLog.restartAfter(SOUND_START, 7);
             extend(soundLog, CHECKPOINT, 0);
             var target = new NumberingState(
-                    CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE);
+                    CHECKPOINT, soundLog.lastDigest(), 0, 0, 0, 0, new long[0], new long[0], Timelines.NONE, 0);
             try (StreamLog log = openWithNoBackground(empty, archive);
                     StreamRefill refill = new StreamRefill(empty, network, log, target)) {
                 run(refill, network, log, () -> refill.lastSequence() == FOREIGN_END);

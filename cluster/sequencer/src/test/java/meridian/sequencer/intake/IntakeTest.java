@@ -46,7 +46,7 @@ class IntakeTest implements ReplicatedLog {
     private final long[] offered = new long[CLIENTS];
     private final long[] numbered = new long[CLIENTS];
     private final Numbering numbering = new Numbering(NumberingState.EMPTY);
-    private final Intake intake = new Intake(this, nowNanos -> 0, INTERVAL_NANOS);
+    private final Intake intake = new Intake(this, new VenueClock(0), INTERVAL_NANOS);
 
     private LiveNode node;
     private Network network;

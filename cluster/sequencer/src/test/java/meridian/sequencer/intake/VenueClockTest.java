@@ -2,9 +2,11 @@ package meridian.sequencer.intake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.protocol.soup.OrderEntry;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VenueClockTest {
     private static final long HOUR = 3_600_000_000_000L;
@@ -15,21 +17,21 @@ class VenueClockTest {
     @Test
     void aWildClockIsOutvotedEvenAtAColdStart() {
         VenueClock clock = new VenueClock(RIGHT + HOUR);
-        clock.adjust(RIGHT + HOUR, new long[] {RIGHT, RIGHT}, 3);
+        clock.adjust(RIGHT + HOUR, new long[] {RIGHT, RIGHT}, 3, 0);
         assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + 5);
     }
 
     @Test
     void withOneWordAgainstAnotherTimeRunsOn() {
         VenueClock clock = new VenueClock(RIGHT);
-        clock.adjust(RIGHT - HOUR, new long[] {RIGHT + HOUR}, 3);
+        clock.adjust(RIGHT - HOUR, new long[] {RIGHT + HOUR}, 3, 0);
         assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + 5);
     }
 
     @Test
     void timeJumpsWhenAMajoritySaysThatItHas() {
         VenueClock clock = new VenueClock(RIGHT);
-        clock.adjust(RIGHT + HOUR, new long[] {RIGHT + HOUR + 9}, 3);
+        clock.adjust(RIGHT + HOUR, new long[] {RIGHT + HOUR + 9}, 3, 0);
         assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + HOUR + 5);
     }
 
@@ -37,7 +39,7 @@ class VenueClockTest {
     void whenNoTwoClocksAgreeTimeRunsOn() {
         VenueClock clock = agreed();
 
-        clock.adjust(RIGHT, new long[] {RIGHT + 5 * SECOND, RIGHT + 400 * DAY}, 3);
+        clock.adjust(RIGHT, new long[] {RIGHT + 5 * SECOND, RIGHT + 400 * DAY}, 3, 0);
 
         assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + 5);
     }
@@ -47,7 +49,7 @@ class VenueClockTest {
         VenueClock clock = agreed();
 
         for (long error : new long[] {30 * DAY, -30 * DAY, HOUR}) {
-            clock.adjust(RIGHT, new long[] {RIGHT + error, RIGHT + error}, 3);
+            clock.adjust(RIGHT, new long[] {RIGHT + error, RIGHT + error}, 3, 0);
             assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + 5);
         }
 
@@ -56,13 +58,12 @@ class VenueClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = "D28: a short step back is taken at once", withExceptions = AssertionError.class)
     void timeGoesOnWhenAMajorityOfTheClocksStepsBack() {
         VenueClock clock = agreed();
         long stampedNanos = clock.timeNanos(0);
         long behind = RIGHT - 9 * SECOND;
 
-        clock.adjust(behind, new long[] {behind, RIGHT}, 3);
+        clock.adjust(behind, new long[] {behind, RIGHT}, 3, 0);
 
         assertThat(clock.timeNanos(SECOND)).isGreaterThan(stampedNanos);
     }
@@ -71,69 +72,98 @@ class VenueClockTest {
     void aRestartedMemberWithAWildClockGoesByTheLogAndThenByAPeer() {
         VenueClock clock = new VenueClock(RIGHT + 30 * DAY);
 
-        clock.onStamped(RIGHT - HOUR);
-        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
-        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - HOUR + VenueClock.UNMEASURED_OUTAGE_NANOS);
+        clock.onStamped(RIGHT - HOUR, 0, 0);
+        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3, 0);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - HOUR);
 
-        clock.onPeer(RIGHT, VenueClock.Basis.AGREEMENT, false);
-        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
+        clock.onPeer(RIGHT, VenueClock.Basis.AGREEMENT, 0);
+        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3, 0);
         assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
     }
 
     @Test
     void afterAColdStartAnOutageOfHoursIsBelievedAndOneOfAMonthIsNot() {
         VenueClock clock = new VenueClock(RIGHT);
-        clock.onStamped(RIGHT - 5 * HOUR);
+        clock.onStamped(RIGHT - 5 * HOUR, 0, 0);
 
-        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT + 30 * DAY}, 3);
-        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - 5 * HOUR + VenueClock.UNMEASURED_OUTAGE_NANOS);
+        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT + 30 * DAY}, 3, 0);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - 5 * HOUR);
 
-        clock.adjust(RIGHT, new long[] {RIGHT}, 3);
+        clock.adjust(RIGHT, new long[] {RIGHT}, 3, 0);
         assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
     }
 
-    /** Index prices age in venue time, and time out after 30 s by default. */
-    @Test
-    void anOutageTooLongToBelieveStillOutlastsAnIndexPrice() {
-        VenueClock clock = new VenueClock(RIGHT);
-        clock.onStamped(RIGHT - 2 * DAY);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void whateverTheClocksDoTimeKeepsNinetyNinePercentOfItsPace(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        VenueClock clock = agreed();
+        long[] offsets = {RIGHT, RIGHT, RIGHT};
+        for (long now = 0, step; now < HOUR; now += step) {
+            long before = clock.timeNanos(now);
+            if (random.nextInt(20) == 0) {
+                long wrong = offsets[0] + random.nextLong(-12, 10) * (random.nextInt(9) == 0 ? HOUR : SECOND);
+                Arrays.fill(offsets, 0, random.nextInt(1, 4), wrong);
+            }
+            clock.adjust(offsets[2], Arrays.copyOf(offsets, 2), 3, now);
+            step = random.nextLong(1_000, SECOND);
 
-        clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
-
-        assertThat(clock.timeNanos(0)).isGreaterThan(RIGHT - 2 * DAY + 30 * SECOND);
+            assertThat(clock.timeNanos(now + step) - before).isGreaterThanOrEqualTo(step * 99 / 100);
+        }
     }
 
     @Test
-    void suchAnOutageIsAllowedForOnceAndNotByEachMemberThatStarts() {
-        VenueClock first = new VenueClock(RIGHT);
-        first.onStamped(RIGHT - 2 * DAY);
-        first.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
-        VenueClock later = new VenueClock(RIGHT);
-        later.onStamped(RIGHT - 2 * DAY);
+    void theClocksCatchUpEvenAfterStepsThatAddUpToALongOne() {
+        VenueClock clock = agreed();
+        for (long behind : new long[] {RIGHT - 9 * SECOND, RIGHT - 18 * SECOND}) {
+            clock.adjust(behind, new long[] {behind, behind}, 3, 0);
+        }
 
-        later.onPeer(first.timeNanos(0), first.basis(), first.hasAllowedForOutage());
-        later.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
+        assertThat(clock.timeNanos(3 * HOUR)).isEqualTo(RIGHT - 18 * SECOND + 3 * HOUR);
+    }
 
-        assertThat(later.timeNanos(0))
-                .isEqualTo(first.timeNanos(0))
-                .isEqualTo(RIGHT - 2 * DAY + VenueClock.UNMEASURED_OUTAGE_NANOS);
+    /** Clocks that were wrong before an outage still measure it. */
+    @ParameterizedTest
+    @ValueSource(longs = {9, 3_600, -3_600})
+    void aColdStartResumesAtTheClocksPlusTheRecordedLead(long leadSeconds) {
+        long clocks = RIGHT - leadSeconds * SECOND;
+        VenueClock before = agreed();
+        before.adjust(clocks, new long[] {clocks, clocks}, 3, 0);
+
+        VenueClock after = new VenueClock(clocks);
+        for (int review = 0; review < 3; review++) {
+            after.onStamped(before.timeNanos(0), before.leadNanos(), 7 * SECOND);
+            after.adjust(clocks, new long[] {clocks}, 3, 7 * SECOND);
+        }
+
+        assertThat(after.timeNanos(7 * SECOND) - before.timeNanos(0)).isEqualTo(7 * SECOND);
     }
 
     @Test
-    void nothingIsStampedAfterARestartUntilTheOutageHasBeenAllowedFor() {
+    void aWildLeadIsForgottenIfTheClocksWerePutRightDuringTheOutage() {
         VenueClock clock = new VenueClock(RIGHT);
-        clock.onStamped(RIGHT - 2 * DAY);
-        clock.adjust(RIGHT, new long[] {}, 3);
+        clock.onStamped(RIGHT - HOUR, 30 * DAY, 0);
+
+        clock.adjust(RIGHT, new long[] {RIGHT}, 3, 0);
+
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
+    }
+
+    @Test
+    void nothingIsStampedAfterARestartUntilAMajorityOfTheClocksHasBeenHeard() {
+        VenueClock clock = new VenueClock(RIGHT);
+        clock.onStamped(RIGHT - 2 * DAY, 0, 0);
+        clock.adjust(RIGHT, new long[] {}, 3, 0);
         assertThat(clock.isSet()).isFalse();
 
-        clock.adjust(RIGHT, new long[] {RIGHT + HOUR}, 3);
+        clock.adjust(RIGHT, new long[] {RIGHT + HOUR}, 3, 0);
 
         assertThat(clock.isSet()).isTrue();
     }
 
     private static VenueClock agreed() {
         VenueClock clock = new VenueClock(RIGHT);
-        clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
+        clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3, 0);
         return clock;
     }
 }

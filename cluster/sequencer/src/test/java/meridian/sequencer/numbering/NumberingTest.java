@@ -199,7 +199,7 @@ class NumberingTest {
 
     private String begin(long timelineId, boolean recordsGivenUp) {
         block = numbering.apply(
-                new UnsafeBuffer(Entry.beginning(new TimelineStart(timelineId, 99, recordsGivenUp), 0)));
+                new UnsafeBuffer(Entry.beginning(new TimelineStart(timelineId, 99, recordsGivenUp), 0, 0)));
         assertThat(block.count()).isOne();
         assertThat(block.timelineId()).isEqualTo(timelineId);
         var started = new TimelineStartedDecoder()
@@ -237,7 +237,7 @@ class NumberingTest {
 
     private List<String> apply(boolean tick, long timeNanos, Batch... contents) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[4096]);
-        Entry.putHeader(entry, tick, timeNanos);
+        Entry.putHeader(entry, tick, timeNanos, 0);
         int length = Entry.HEADER_BYTES;
         for (Batch batch : contents) {
             entry.putBytes(length, batch.bytes(), 0, batch.length());

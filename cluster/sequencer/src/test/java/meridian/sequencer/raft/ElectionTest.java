@@ -117,10 +117,11 @@ class ElectionTest {
     }
 
     private void start(Voters voters) throws IOException {
-        node = LiveNode.embedded(new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).build(), "sequencer-1");
+        node = LiveNode.embedded(
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).build(), "sequencer-1");
         network = node.newNetwork();
-        Transport transport =
-                new Transport(node, new Peers(node, network), new RejoinGuard(false), new DiskWatch(), new Replication());
+        Transport transport = new Transport(
+                node, new Peers(node, network), new RejoinGuard(false), new DiskWatch(), new Replication());
         InvocationHandler scripted = (proxy, method, arguments) -> switch (method.getName()) {
             case "newRaftServerRpc" -> {
                 raftServer = (RaftServer) arguments[0];
@@ -135,7 +136,9 @@ class ElectionTest {
                 RaftGroup.valueOf(group, Protos.peers(List.of(1, 2, 3))),
                 RatisSettings.of(node, node.config().directory().resolve("raft")),
                 (ServerFactory) Proxy.newProxyInstance(
-                        getClass().getClassLoader(), new Class<?>[] {ServerFactory.class, RaftServerRpc.class}, scripted),
+                        getClass().getClassLoader(),
+                        new Class<?>[] {ServerFactory.class, RaftServerRpc.class},
+                        scripted),
                 new Hooks(Position.NONE, () -> {}, () -> {}, failure -> {}));
         division = raftServer.getDivision(group);
     }

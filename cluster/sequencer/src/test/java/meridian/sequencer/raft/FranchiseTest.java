@@ -1,14 +1,11 @@
 package meridian.sequencer.raft;
 
-import meridian.sequencer.rejoin.Membership;
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import meridian.platform.ClusterConfig;
@@ -18,6 +15,7 @@ import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;

@@ -1,11 +1,11 @@
 package meridian.sequencer.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;

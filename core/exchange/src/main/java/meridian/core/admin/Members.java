@@ -1,8 +1,5 @@
 package meridian.core.admin;
 
-import meridian.core.state.StreamEnds;
-import meridian.core.state.Timelines;
-import meridian.protocol.StreamHistory;
 import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
@@ -13,12 +10,15 @@ import meridian.core.state.Logins;
 import meridian.core.state.Session;
 import meridian.core.state.Sessions;
 import meridian.core.state.State;
+import meridian.core.state.StreamEnds;
+import meridian.core.state.Timelines;
 import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.MassCancels;
 import meridian.core.wire.Input;
 import meridian.core.wire.Responses;
 import meridian.protocol.Credential;
 import meridian.protocol.PasswordMark;
+import meridian.protocol.StreamHistory;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
@@ -217,7 +217,8 @@ public final class Members {
     }
 
     /** @param timelineId the one in which the front end judged whether that first response may be asked for */
-    public void onLogin(int sessionId, LoginDecoder login, boolean passwordStands, long timelineId, long firstResponse) {
+    public void onLogin(
+            int sessionId, LoginDecoder login, boolean passwordStands, long timelineId, long firstResponse) {
         if (session.find(sessionId)) {
             onLogout(sessionId);
             logins.logIn(sessionId, login.gatewayId(), login.gatewayIncarnation());
@@ -226,7 +227,8 @@ public final class Members {
             if (!session.isOutdated()) {
                 long first = firstResponse > 0 ? firstResponse : Long.MAX_VALUE;
                 logins.setFirstSent(
-                        sessionId, Math.min(logins.firstSent(sessionId), Math.min(first, session.lastResponseNumber())));
+                        sessionId,
+                        Math.min(logins.firstSent(sessionId), Math.min(first, session.lastResponseNumber())));
             }
             session.setLocked(session.isDisabled() || !passwordStands);
             // The login has been numbered, so its epoch counts even if it raced with the operator.

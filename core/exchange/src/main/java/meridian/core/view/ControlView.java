@@ -1,7 +1,5 @@
 package meridian.core.view;
 
-import meridian.protocol.TimelineName;
-import meridian.protocol.StreamHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +12,8 @@ import meridian.core.state.Storage;
 import meridian.core.state.Timelines;
 import meridian.core.state.Venue;
 import meridian.core.state.Version;
+import meridian.protocol.StreamHistory;
+import meridian.protocol.TimelineName;
 
 /** What the sequence has said about the cluster so far. It follows the state. */
 public final class ControlView {

@@ -1,9 +1,9 @@
 package meridian.core.wire;
 
 import java.util.Arrays;
-import meridian.protocol.Envelope;
 import java.util.function.Function;
 import meridian.core.state.Version;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.version.ClusterVersions;

@@ -1,6 +1,5 @@
 package meridian.frontend.clearing;
 
-import meridian.protocol.StreamHistory;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.LoginVerdict.Access;
 import meridian.protocol.Envelope;
+import meridian.protocol.StreamHistory;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.SessionKind;
@@ -54,6 +54,7 @@ class FirmTest {
     private void giveTicket(long ticket) {
         firm.onAdmitted(
                 new LoginClaim(2, "secret"),
-                new LoginVerdict(Access.ADMITTED, true, SessionKind.Clearing, 0, 0, 0, 0, ticket, 0, 0, 0, StreamHistory.NONE));
+                new LoginVerdict(
+                        Access.ADMITTED, true, SessionKind.Clearing, 0, 0, 0, 0, ticket, 0, 0, 0, StreamHistory.NONE));
     }
 }

@@ -1,8 +1,5 @@
 package meridian.frontend.common;
 
-import meridian.protocol.soup.Notice;
-import meridian.protocol.sbe.TimelineEndedDecoder;
-import meridian.protocol.Envelope;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,8 +12,11 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.AccessChangingDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.TimelineEndedDecoder;
+import meridian.protocol.soup.Notice;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 
@@ -205,8 +205,8 @@ public abstract class FrontEnd implements Duty {
             if (key != Channel.ACCESS_KEY) {
                 onOutput(key, number, message, offset, length);
             } else if (Envelope.templateId(message, offset) == TimelineEndedDecoder.TEMPLATE_ID) {
-                connections.forEach(
-                        client -> client.drop(Notice.Code.TRY_AGAIN, "the venue has restarted; log in again and resume"));
+                connections.forEach(client ->
+                        client.drop(Notice.Code.TRY_AGAIN, "the venue has restarted; log in again and resume"));
                 onGap();
             } else {
                 int sessionId = accessChanging

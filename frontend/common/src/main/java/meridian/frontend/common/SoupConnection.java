@@ -1,12 +1,12 @@
 package meridian.frontend.common;
 
-import meridian.protocol.TimelineName;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.delivery.LoginVerdict;
 import meridian.platform.Clock;
 import meridian.platform.net.Link;
 import meridian.protocol.Envelope;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.LoginRequest;
@@ -97,7 +97,8 @@ public abstract class SoupConnection extends ClientConnection {
             throw new MalformedPacketException("a request is too short for its template");
         }
         UnsafeBuffer block = new UnsafeBuffer(new byte[decoder.sbeBlockLength()]);
-        block.putBytes(0, request, Envelope.HEADER_BYTES, blockLength < block.capacity() ? shortestBlock : block.capacity());
+        block.putBytes(
+                0, request, Envelope.HEADER_BYTES, blockLength < block.capacity() ? shortestBlock : block.capacity());
         decoder.wrap(block, 0, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         return decoder;
     }

@@ -1,11 +1,11 @@
 package meridian.frontend.feeds;
 
-import meridian.delivery.topics.FeedHistory;
-import meridian.delivery.ReplicaPair;
-import meridian.protocol.StreamHistory;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.delivery.ReplicaPair;
+import meridian.delivery.topics.FeedHistory;
 import meridian.frontend.common.SharedStream;
+import meridian.protocol.StreamHistory;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.soup.Packets;
 import org.agrona.DirectBuffer;

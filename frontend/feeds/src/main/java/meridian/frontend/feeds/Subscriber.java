@@ -1,15 +1,14 @@
 package meridian.frontend.feeds;
 
-import meridian.protocol.soup.Notice;
-import java.util.OptionalLong;
-import meridian.protocol.TimelineName;
-import meridian.protocol.StreamHistory;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import meridian.frontend.common.SoupConnection;
 import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.platform.net.Link;
+import meridian.protocol.StreamHistory;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SubscribeDecoder;
@@ -18,6 +17,7 @@ import meridian.protocol.sbe.SubscriptionRefusedEncoder;
 import meridian.protocol.sbe.UnsubscribeDecoder;
 import meridian.protocol.sbe.UnsubscribedEncoder;
 import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Packets;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -47,7 +47,8 @@ final class Subscriber extends SoupConnection {
             return false;
         }
         boolean served = switch (templateId) {
-            case SubscribeDecoder.TEMPLATE_ID -> subscribe(decode(new SubscribeDecoder(), request, SubscribeDecoder.timelineEncodingOffset()));
+            case SubscribeDecoder.TEMPLATE_ID ->
+                subscribe(decode(new SubscribeDecoder(), request, SubscribeDecoder.timelineEncodingOffset()));
             case UnsubscribeDecoder.TEMPLATE_ID -> unsubscribe(decode(new UnsubscribeDecoder(), request));
             default -> throw new MalformedPacketException("market data takes only Subscribe and Unsubscribe");
         };
@@ -151,7 +152,10 @@ final class Subscriber extends SoupConnection {
                 "history was lost: the venue has no record of sending message " + (from - 1) + " of instrument "
                         + instrumentId + ". Start again from a snapshot"));
         // One that knows nothing of timelines knows how to recover from the older reason.
-        refuse(instrumentId, named == TimelineName.NONE ? RefusalReason.NoLongerRetained : RefusalReason.HistoryLost, 0);
+        refuse(
+                instrumentId,
+                named == TimelineName.NONE ? RefusalReason.NoLongerRetained : RefusalReason.HistoryLost,
+                0);
         return true;
     }
 

@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import meridian.protocol.Channel;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +12,7 @@ import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.Channel;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;

@@ -207,7 +207,11 @@ final class Intake {
         int length = Envelope.HEADER_BYTES + LoginEncoder.BLOCK_LENGTH;
         if (node.cluster().keys().isPresent()) {
             // The first three fields have the same places in this message.
-            provenLogin.wrapAndApplyHeader(scratch, 0, header).passwordMark(verdict.passwordMark()).timelineId(verdict.timelineId()).firstResponse(firstResponse);
+            provenLogin
+                    .wrapAndApplyHeader(scratch, 0, header)
+                    .passwordMark(verdict.passwordMark())
+                    .timelineId(verdict.timelineId())
+                    .firstResponse(firstResponse);
             length = Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH;
         }
         ingress.login(sessionId, verdict.epoch(), verdict.ticket(), scratch, 0, length);

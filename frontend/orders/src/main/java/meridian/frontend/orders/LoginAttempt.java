@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import meridian.protocol.TimelineName;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -9,6 +8,7 @@ import meridian.delivery.Guesses;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
+import meridian.protocol.TimelineName;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.DirectBuffer;

@@ -1,8 +1,5 @@
 package meridian.frontend.orders;
 
-import meridian.protocol.StreamHistory;
-import java.util.OptionalLong;
-import meridian.protocol.TimelineName;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -21,6 +19,8 @@ import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Clock;
 import meridian.platform.Node;
+import meridian.protocol.StreamHistory;
+import meridian.protocol.TimelineName;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
@@ -115,7 +115,11 @@ final class Logins {
     void begin(LoginAttempt attempt) {
         String session = attempt.request().session();
         if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME) && attempt.timeline() == TimelineName.NONE) {
-            attempt.connection().close(Code.PROTOCOL_ERROR, 0, "the session must be blank, MERIDIAN, or the name in a Login Accepted");
+            attempt.connection()
+                    .close(
+                            Code.PROTOCOL_ERROR,
+                            0,
+                            "the session must be blank, MERIDIAN, or the name in a Login Accepted");
         } else if (!guesses.hasJustFailed(attempt.guess(), clock.nanoTime())) {
             waiting.add(attempt);
         } else {
@@ -249,10 +253,11 @@ final class Logins {
         } else if (!verdict.current()) {
             attempt.tryAgain("the venue is behind");
         } else {
-            String text = "history was lost: the venue has no record of sending response " + (attempt.firstResponse() - 1)
-                    + ", as after a restore from a backup. "
-                    + (lastStanding == 0 ? "Any earlier response" : "Any response after number " + lastStanding)
-                    + " may have been undone. Reconcile the account, and then log in afresh";
+            String text =
+                    "history was lost: the venue has no record of sending response " + (attempt.firstResponse() - 1)
+                            + ", as after a restore from a backup. "
+                            + (lastStanding == 0 ? "Any earlier response" : "Any response after number " + lastStanding)
+                            + " may have been undone. Reconcile the account, and then log in afresh";
             attempt.connection().tell(Code.HISTORY_LOST, lastStanding, text);
             attempt.connection().close(Code.IN_THE_FUTURE, verdict.lastResponse(), text);
         }

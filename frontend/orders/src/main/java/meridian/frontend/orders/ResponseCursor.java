@@ -1,12 +1,11 @@
 package meridian.frontend.orders;
 
-import meridian.delivery.orders.Standing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.delivery.Replay;
+import meridian.delivery.orders.Standing;
 import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice.Code;
-import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
 
 /**
@@ -53,7 +52,8 @@ final class ResponseCursor implements Replay.Reader {
     /** Nothing is sent before this. */
     void open(String requestedSession, long loggedInNumber, Standing standing) {
         open = true;
-        acceptance = LoginAccepted.answering(requestedSession, standing.verdict().timelineId(), next);
+        acceptance =
+                LoginAccepted.answering(requestedSession, standing.verdict().timelineId(), next);
         int ordersLost = standing.ordersLost();
         if (ordersLost > 0) {
             urgentFrom = loggedInNumber - ordersLost - Replays.LONG;

@@ -24,9 +24,11 @@ class LoginInAnOutageTest {
             assertThat(client.accepted || client.closed || second < 3).isTrue();
         }
 
-        assertThat(client.accepted ? !client.closed : client.lastNotice().code() == Code.TRY_AGAIN).isTrue();
+        assertThat(client.accepted ? !client.closed : client.lastNotice().code() == Code.TRY_AGAIN)
+                .isTrue();
         venue.quorum = true;
         venue.runMillis(300);
-        assertThat(BareClient.loggedIn(venue, 2, SteppedVenue.ALICE, 0).accepted).isTrue();
+        assertThat(BareClient.loggedIn(venue, 2, SteppedVenue.ALICE, 0).accepted)
+                .isTrue();
     }
 }

@@ -134,7 +134,8 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
                         .beforeLogin(core.sequence() + 1, entry.timeNanos(), payload, 0, payload.capacity());
             }
             if (entry.kind() == RecordKind.SERVICE && role != null) {
-                new AccessWarnings(core, this::toRole).beforeService(core.sequence() + 1, entry.timeNanos(), entry.writerId());
+                new AccessWarnings(core, this::toRole)
+                        .beforeService(core.sequence() + 1, entry.timeNanos(), entry.writerId());
             }
             core.onRecord(
                     core.sequence() + 1,

@@ -1,7 +1,5 @@
 package meridian.frontend.orders;
 
-import meridian.protocol.sbe.TimelineCause;
-import meridian.protocol.sbe.TimelineStartedEncoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
@@ -32,6 +30,8 @@ import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.TimelineCause;
+import meridian.protocol.sbe.TimelineStartedEncoder;
 import meridian.simulator.Fabric;
 import meridian.simulator.Host;
 import meridian.simulator.SimulatedNetwork;
@@ -199,7 +199,12 @@ final class SteppedVenue implements Clock {
     void startTimeline(long unmeasuredMillis) {
         missedMillis += unmeasuredMillis;
         quorum = true;
-        sequence.append(RecordKind.SERVICE, 0, Messages.of(new TimelineStartedEncoder(), started -> started.timelineId(0xA000 + ++timelines).cause(TimelineCause.ColdStart)));
+        sequence.append(
+                RecordKind.SERVICE,
+                0,
+                Messages.of(
+                        new TimelineStartedEncoder(),
+                        started -> started.timelineId(0xA000 + ++timelines).cause(TimelineCause.ColdStart)));
     }
 
     long count(RecordKind kind, int sessionId) {

@@ -68,7 +68,8 @@ class TimelineTest {
         assertThat(resumed.responses).hasAtLeastOneElementOfType(Response.OrderCancelled.class);
         assertThat(resumed.timeline).isEqualTo(name.equals("MERIDIAN") ? name : "000000A00C");
         // It may also have been cut off in the middle of that replay.
-        assertThat(resume(name.isEmpty() ? "" : resumed.timeline, last + 2).accepted).isTrue();
+        assertThat(resume(name.isEmpty() ? "" : resumed.timeline, last + 2).accepted)
+                .isTrue();
     }
 
     @Test
@@ -226,6 +227,9 @@ class TimelineTest {
     private static UnsafeBuffer price(long id, long observedAt) {
         return Messages.of(
                 new IndexPriceEncoder(),
-                price -> price.clientOrderId(id).instrumentId(Messages.BOOK).price(100).observedAt(observedAt));
+                price -> price.clientOrderId(id)
+                        .instrumentId(Messages.BOOK)
+                        .price(100)
+                        .observedAt(observedAt));
     }
 }

@@ -1,9 +1,9 @@
 package meridian.protocol.soup;
 
-import meridian.protocol.TimelineName;
 import static meridian.protocol.soup.Fields.NUMBER_BYTES;
 import static meridian.protocol.soup.Fields.SESSION_BYTES;
 
+import meridian.protocol.TimelineName;
 import org.agrona.DirectBuffer;
 
 /** @param nextNumber the number of the first sequenced packet that follows */

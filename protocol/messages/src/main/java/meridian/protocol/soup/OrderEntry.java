@@ -1,7 +1,6 @@
 package meridian.protocol.soup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** What gateways and their clients agree on beyond SoupBinTCP itself. See docs/protocol.md. */
 public final class OrderEntry {

@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
@@ -28,7 +29,7 @@ class LostFeedHistoryTest {
         venue.churn(300, 1);
         venue.stepVenueTimeToo();
         List<InetSocketAddress> frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
-        client = new MarketDataClient(venue, venue, frontEnds, 10, ScriptedVenue.PASSWORD, subscriber);
+        client = new MarketDataClient(venue, venue, frontEnds, 10, PASSWORD, subscriber);
         venue.clients.add(client);
         venue.runUntil("the login", client::connected);
     }

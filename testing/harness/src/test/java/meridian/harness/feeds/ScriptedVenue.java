@@ -1,6 +1,5 @@
 package meridian.harness.feeds;
 
-import meridian.protocol.sbe.TimelineStartedEncoder;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.OPERATOR;
 import static meridian.harness.feeds.Listings.PASSWORD;
@@ -50,6 +49,7 @@ import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TimelineStartedEncoder;
 import meridian.replica.RoleFactory;
 import meridian.replica.output.AccessWarnings;
 import org.agrona.DirectBuffer;

@@ -1,9 +1,8 @@
 package meridian.reference.check;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import meridian.protocol.Envelope;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
@@ -14,6 +13,7 @@ import meridian.reference.check.Violations.Kind;
 import meridian.reference.record.Event;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Holds a session's requests against the sequence, its responses against the model, and its waits against the clock. */
 final class SessionJudge implements Judge {

@@ -131,7 +131,8 @@ public final class SequenceGenerator implements OutputHandler {
         for (int count = 0; count < 10; count++) {
             traders.newOrder(dice.pick(world.traders), dice.pick(world.markets));
             if (count == 4) {
-                unspoiled(1, () -> List.copyOf(world.loggedIn).forEach(traders::logIn)).run();
+                unspoiled(1, () -> List.copyOf(world.loggedIn).forEach(traders::logIn))
+                        .run();
             }
         }
         world.markets.forEach(market -> nodes.jumpTo(market, market.mid));

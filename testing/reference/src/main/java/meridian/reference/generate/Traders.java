@@ -153,7 +153,10 @@ final class Traders {
 
     /** As when the front end admitted it just before a timeline began. */
     void logInFrom(long timelineId, int sessionId) {
-        tape.send(RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).timelineId(timelineId).firstResponse(dice.between(0, 9)));
+        tape.send(
+                RecordKind.LOGIN,
+                sessionId,
+                tape.start(new LoginEncoder()).timelineId(timelineId).firstResponse(dice.between(0, 9)));
     }
 
     void pause(int millis) {

@@ -1,12 +1,12 @@
 package meridian.reference.generate;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;

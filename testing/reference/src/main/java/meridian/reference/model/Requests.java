@@ -1,7 +1,5 @@
 package meridian.reference.model;
 
-import meridian.protocol.sbe.ListInstrumentDecoder;
-import meridian.protocol.sbe.IndexPriceDecoder;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.EnumSet;
@@ -10,6 +8,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -98,7 +98,10 @@ final class Requests {
         if (failed != null) {
             throw failed;
         }
-        venue.check(!session.outdated || !hasTimeOfObservation(kind.decoder), RejectReason.StaleIndex, Case.PRICE_FROM_ANOTHER_TIMELINE);
+        venue.check(
+                !session.outdated || !hasTimeOfObservation(kind.decoder),
+                RejectReason.StaleIndex,
+                Case.PRICE_FROM_ANOTHER_TIMELINE);
         kind.perform(session);
     }
 

@@ -143,7 +143,10 @@ final class Trading {
     }
 
     private void checkDeadline(Session session, long deadlineNanos) {
-        venue.check(deadlineNanos == 0 || !session.outdated, RejectReason.DeadlinePassed, Case.DEADLINE_FROM_ANOTHER_TIMELINE);
+        venue.check(
+                deadlineNanos == 0 || !session.outdated,
+                RejectReason.DeadlinePassed,
+                Case.DEADLINE_FROM_ANOTHER_TIMELINE);
         require(deadlineNanos == 0 || venue.nowNanos <= deadlineNanos, RejectReason.DeadlinePassed);
     }
 

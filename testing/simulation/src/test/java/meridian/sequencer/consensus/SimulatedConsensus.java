@@ -73,7 +73,7 @@ public final class SimulatedConsensus implements Duty {
         survey = new Survey(peers, node.clock());
         audit = new Audit(node.config().id(), fingerprints);
         venueClock = new VenueClock(ownClockOffsetNanos());
-        intake = new Intake(seat, venueClock::timeNanos, 0);
+        intake = new Intake(seat, venueClock, 0);
         surveyedNanos = node.clock().nanoTime();
         network.listen(node.config().serviceAddress(), Wire.PEER, intake);
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
@@ -102,7 +102,10 @@ public final class SimulatedConsensus implements Duty {
                 .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
                 .toArray();
         venueClock.adjust(
-                ownClockOffsetNanos(), offsetsNanos, seat.membership().voters().size());
+                ownClockOffsetNanos(),
+                offsetsNanos,
+                seat.membership().voters().size(),
+                node.clock().nanoTime());
     }
 
     private long ownClockOffsetNanos() {
