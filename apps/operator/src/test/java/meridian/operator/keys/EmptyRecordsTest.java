@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** TLS records that carry no data cost a port's thread time, and no role ever hears of them. */
 @Timeout(60)
@@ -171,9 +170,6 @@ class EmptyRecordsTest {
 
     /** A front end pauses a client that is over its rate limit, and cancels its orders once the link is ending. */
     @Test
-    @ExpectedToFail(
-            value = "O26: a close_notify cannot overtake what came before it",
-            withExceptions = AssertionError.class)
     void aGoodbyeIsNoticedBehindRequestsThatMustWait() throws Exception {
         InetSocketAddress port = new InetSocketAddress("127.0.0.1", FreePorts.next());
         var backlog = new ByteArrayOutputStream();

@@ -237,6 +237,36 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aLogoutIsNoticedBehindAWholeWindowOfRequestsThatMustWait() {
+        pauseWithAWindowOfRequestsBehind();
+        pollForAWhile();
+        assertThat(server.link.isEnding()).isFalse();
+
+        client.say("O");
+
+        pollUntil(server.link::isEnding);
+        assertThat(server.heard).hasSize(2);
+    }
+
+    @Test
+    void soIsTheEndOfTheConnection() {
+        pauseWithAWindowOfRequestsBehind();
+        pollUntil(() -> client.link.queuedBytes() == 0);
+
+        client.link.close();
+
+        pollUntil(server.link::isEnding);
+        assertThat(server.heard).hasSize(2);
+    }
+
+    private void pauseWithAWindowOfRequestsBehind() {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.afterFrame = link -> link.pauseReading(true);
+        client.say(Collections.nCopies(32_768, "U" + "\0\1O".repeat(18)).toArray(String[]::new));
+        pollUntil(() -> server.heard.size() > 1);
+    }
+
+    @Test
     void aClientThatIsReadSlowlyCannotMakeItsLinkHoardWhatItSends() {
         connect(Wire.SOUP, Wire.SOUP);
         server.afterFrame = link -> link.pauseReading(true);

@@ -242,7 +242,9 @@ final class Connection {
         if (hasRoom()) {
             roomNanos = nowNanos;
         }
-        if (nowNanos - roomNanos > FULL_LIMIT_NANOS) {
+        if (paused && link.isEnding()) {
+            close(); // Cancel-on-disconnect must not wait for the requests that were held back.
+        } else if (nowNanos - roomNanos > FULL_LIMIT_NANOS) {
             close(Code.SLOW_READER, 0, "responses are not being read; resume from the first that is missing");
         } else if (!loginRequested && !isKeptScout() && nowNanos - openedNanos > LOGIN_LIMIT_NANOS) {
             close(Code.TIMED_OUT, 0, "no Login Request arrived");

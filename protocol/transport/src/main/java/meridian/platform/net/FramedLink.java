@@ -21,7 +21,7 @@ abstract class FramedLink implements Link {
     /** Twice a client's longest request. An unfinished packet is kept in memory, and strangers come by the thousand. */
     private static final int LARGEST_CLIENT_PACKET_BYTES = 2_048;
 
-    /** A paused link is read only once its peer has gone. A client must not leave the kernel's megabytes to be copied and kept. */
+    /** A paused socket is read only once its peer has gone. A client must not leave the kernel's megabytes to be copied and kept. */
     private static final int MOST_KEPT_BYTES = 256 << 10;
 
     final NettyClientNetwork network;
@@ -42,6 +42,10 @@ abstract class FramedLink implements Link {
 
     private boolean hasReadAFrame;
 
+    /** Null unless it is a SoupBinTCP client's link. */
+    private final ReadAhead readAhead;
+
+    private int unreadAtPauseBytes;
     private ByteBuf unread;
     private boolean unreadIsLent;
     private ByteBuf batch;
@@ -72,6 +76,7 @@ abstract class FramedLink implements Link {
         this.remoteAddress = remoteAddress;
         this.accepted = accepted;
         seal = wire == Wire.PEER ? null : new BatchSeal(network.buffers().checksum());
+        readAhead = accepted && wire == Wire.SOUP ? new ReadAhead(network.readAheadBudget()) : null;
         needsSums = wire == Wire.SOUP && !network.tls().isOn();
         sums = needsSums && !accepted ? new PacketSums(network.buffers().checksum(), false) : null;
     }
@@ -227,9 +232,12 @@ abstract class FramedLink implements Link {
     }
 
     /** The socket stays paused until what was read before has been delivered, or each short resumption would add to that. */
-    private void pauseSocket(boolean pause) {
+    private void pauseSocket(boolean wanted) {
+        boolean hasRoom = readAhead != null && readAhead.keep(wanted ? unread : null);
+        boolean pause = wanted && !hasRoom;
         if (socketPaused != pause) {
             socketPaused = pause;
+            unreadAtPauseBytes = unread == null ? 0 : unread.readableBytes();
             if (endReason == null) {
                 onPauseChanged();
             }
@@ -243,7 +251,7 @@ abstract class FramedLink implements Link {
 
     @Override
     public final boolean isEnding() {
-        return isOpen() && endReason != null;
+        return isOpen() && (endReason != null || (readAhead != null && readAhead.hasSeenLogout()));
     }
 
     @Override
@@ -359,10 +367,13 @@ abstract class FramedLink implements Link {
                 && accepted
                 && wire != Wire.PEER
                 && unread != null
-                && unread.readableBytes() > MOST_KEPT_BYTES) {
+                && unread.readableBytes() > unreadAtPauseBytes + MOST_KEPT_BYTES) {
             closedLocally = true;
             end("closed by the peer, with too much unread");
             return;
+        }
+        if (readAhead != null) {
+            readAhead.onBytes(bytes.readableBytes());
         }
         if (unread == null) {
             unread = bytes;
@@ -507,5 +518,8 @@ abstract class FramedLink implements Link {
         }
         unread = null;
         unreadIsLent = false;
+        if (readAhead != null) {
+            readAhead.keep(null);
+        }
     }
 }

@@ -52,7 +52,7 @@ public interface Link {
         return false;
     }
 
-    /** Whether it is open only because frames that came before the connection ended wait for a pause to end. */
+    /** Whether it is open only because frames that came before the connection ended, or before a Logout Request, wait for a pause to end. */
     default boolean isEnding() {
         return false;
     }

@@ -53,6 +53,7 @@ public class NettyClientNetwork implements ClientNetwork {
     private final UnaryOperator<InetSocketAddress> forwarding;
     private final ManualIoEventLoop loop;
     private final boolean usesPlainSockets;
+    private final ReadAhead.Budget readAheadBudget = new ReadAhead.Budget();
     private final Buffers buffers = new Buffers();
     private final Set<FramedLink> links = new HashSet<>();
     private final Queue<FramedLink> toConnect = new ArrayDeque<>();
@@ -352,6 +353,10 @@ public class NettyClientNetwork implements ClientNetwork {
 
     void forget(FramedLink link) {
         links.remove(link);
+    }
+
+    ReadAhead.Budget readAheadBudget() {
+        return readAheadBudget;
     }
 
     Buffers buffers() {
