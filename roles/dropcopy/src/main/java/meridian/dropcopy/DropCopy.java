@@ -10,6 +10,7 @@ import meridian.core.view.InstrumentView;
 import meridian.core.view.Listing;
 import meridian.delivery.Outlets;
 import meridian.delivery.topics.Notations;
+import meridian.delivery.topics.ReportCount;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
@@ -35,12 +36,15 @@ public final class DropCopy implements RoleFactory {
     @Override
     public Role open(ReplicaContext replica) {
         PacedLooks looks = new PacedLooks(replica);
-        FrontEnds frontEnds = new FrontEnds(
-                replica,
-                NodeRole.DROPCOPY,
-                Channel.CLEARING,
-                question -> looks.add(question, LISTING_MICROS, DropCopy::notations, Notations::encode));
-        frontEnds.keepReplaysToPasswords();
+        FirmReaders readers = new FirmReaders(looks);
+        FrontEnds frontEnds = new FrontEnds(replica, NodeRole.DROPCOPY, Channel.CLEARING, question -> {
+            if (question.topic() == ReportCount.TOPIC) {
+                readers.count(question);
+            } else {
+                looks.add(question, LISTING_MICROS, DropCopy::notations, Notations::encode);
+            }
+        });
+        frontEnds.keepReplaysTo(readers::mayRead);
         return new Publisher(frontEnds.outlets(), looks);
     }
 

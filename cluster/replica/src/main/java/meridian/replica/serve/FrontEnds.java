@@ -71,11 +71,6 @@ public final class FrontEnds {
         mayRead = holdsKey;
     }
 
-    /** For a role whose streams are each for those who have shown that session's password. */
-    public void keepReplaysToPasswords() {
-        mayRead = Question::followsPassword;
-    }
-
     /** The password is not hashed on the core's thread, so a stranger's guess costs the core one lookup. */
     public void check(Question question, LoginClaim claim, Consumer<LoginVerdict> then) {
         Channel counted = channel == Channel.CLEARING ? channel : Channel.RESPONSE;

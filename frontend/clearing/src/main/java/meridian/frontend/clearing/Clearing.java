@@ -2,25 +2,32 @@ package meridian.frontend.clearing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.delivery.DeliveryStatus;
+import meridian.delivery.LoginClaim;
 import meridian.delivery.topics.Notations;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
 import meridian.platform.Admin;
+import meridian.platform.Allowance;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.Envelope;
 import meridian.protocol.fix.ExecutionReport.Notation;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixWriter;
+import meridian.protocol.sbe.ClearingLogonEncoder;
+import meridian.protocol.sbe.ClearingResumeEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.stream.ingress.Ingress;
@@ -28,28 +35,36 @@ import meridian.stream.ingress.SequencerClient;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The front end for drop copy: a FIX 4.4 acceptor that reports each clearing firm's fills. See docs/drop-copy.md. */
 public final class Clearing extends FrontEnd {
+    private static final Logger LOG = LoggerFactory.getLogger(Clearing.class);
     private static final int MAX_CLIENTS = 256;
     private static final long EVENT_INTERVAL_NANOS = SECONDS.toNanos(10);
     /** A firm stays for weeks, and the secret behind its ticket can be replaced meanwhile. */
     private static final long TICKET_INTERVAL_NANOS = SECONDS.toNanos(2);
 
+    /** Anybody can have a Logon refused, so after a burst the log gets one line a second. */
+    private static final long LOG_LINE_NANOS = SECONDS.toNanos(1);
+
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
     private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
     private final Ingress ingress;
-    private final Int2ObjectHashMap<Firm> firms = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Engine> engines = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Notation> notations = new Int2ObjectHashMap<>();
     private final UnsafeBuffer request =
-            new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ReserveClearingNumberEncoder.BLOCK_LENGTH]);
-    private final ReserveClearingNumberEncoder reserve =
-            new ReserveClearingNumberEncoder().wrapAndApplyHeader(request, 0, new MessageHeaderEncoder());
-    private final List<Firm> allFirms = new ArrayList<>();
+            new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ClearingLogonEncoder.BLOCK_LENGTH]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final List<Engine> allEngines = new ArrayList<>();
     private final Admin admin;
     private final AtomicLong reportsRejected = new AtomicLong();
     private final AtomicLong firmsAhead = new AtomicLong();
+    private final AtomicLong logonsRefused = new AtomicLong();
+    private final Allowance logLines;
     private final Map<String, Long> eventAtNanos = new HashMap<>();
     private final boolean needsTickets;
     private long ticketsRenewedNanos;
@@ -58,14 +73,16 @@ public final class Clearing extends FrontEnd {
 
     public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
         super(
-                new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Firm.MAX_CONNECTIONS),
+                new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Engine.MAX_CONNECTIONS),
                 network,
                 heartbeat());
         this.ingress = ingress;
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
         needsTickets = node.cluster().keys().isPresent();
         ticketsRenewedNanos = clock().nanoTime();
+        logLines = new Allowance(60 * LOG_LINE_NANOS, clock().nanoTime());
         admin = node.admin();
+        admin.counter("logons_refused", "FIX Logons that were refused", logonsRefused::get);
         admin.counter("reports_rejected", "Reports that a clearing firm's engine rejected", reportsRejected::get);
         admin.counter(
                 "firms_ahead", "Logons of firms that expect a number which has not been reached", firmsAhead::get);
@@ -78,33 +95,33 @@ public final class Clearing extends FrontEnd {
 
     @Override
     protected ClientConnection accept(Link link) {
-        return new FixSession(this, link);
+        return new FixConnection(this, link);
     }
 
     @Override
     protected void onOutput(int sessionId, long number, DirectBuffer message, int offset, int length) {
-        Firm firm = firms.get(sessionId);
-        if (firm != null) {
-            firm.onOutput(number, message, offset, length);
+        Engine engine = engines.get(sessionId);
+        if (engine != null) {
+            engine.onOutput(number, message, offset, length);
         }
     }
 
     @Override
     protected void onGap() {
-        allFirms.forEach(Firm::forgetOutput);
+        allEngines.forEach(Engine::forgetOutput);
     }
 
     @Override
     protected int poll(long nowNanos) {
-        for (int index = 0; index < allFirms.size(); index++) {
-            Firm firm = allFirms.get(index);
-            for (long number; hasRoomInSequence() && (number = firm.nextToRepeat(nowNanos)) != 0; ) {
-                reserve(firm, -number);
+        for (int index = 0; index < allEngines.size(); index++) {
+            Engine engine = allEngines.get(index);
+            for (Reservation repeat; hasRoomInSequence() && (repeat = engine.nextToRepeat(nowNanos)) != null; ) {
+                reserve(engine, repeat);
             }
         }
         if (needsTickets && nowNanos - ticketsRenewedNanos >= TICKET_INTERVAL_NANOS) {
             ticketsRenewedNanos = nowNanos;
-            allFirms.forEach(firm -> firm.renewTicket(replicas()));
+            allEngines.forEach(engine -> engine.renewTicket(replicas()));
         }
         return ingress.poll(nowNanos);
     }
@@ -115,32 +132,70 @@ public final class Clearing extends FrontEnd {
         ingress.close();
     }
 
-    Firm firm(int sessionId) {
-        Firm firm = firms.get(sessionId);
-        if (firm == null) {
-            firm = new Firm(sessionId, clock().nanoTime());
-            firms.put(sessionId, firm);
-            allFirms.add(firm);
+    Engine engine(int sessionId) {
+        Engine engine = engines.get(sessionId);
+        if (engine == null) {
+            engine = new Engine(sessionId, clock().nanoTime());
+            engines.put(sessionId, engine);
+            allEngines.add(engine);
         }
-        return firm;
+        return engine;
     }
 
-    void onRejected(Firm firm, long msgSeqNum, boolean forGood) {
+    void onRejected(Engine engine, long msgSeqNum, boolean forGood) {
         reportsRejected.incrementAndGet();
-        tell(forGood ? "report_refused" : "report_rejected", firm, "rejected message " + msgSeqNum);
+        tell(forGood ? "report_refused" : "report_rejected", engine, "rejected message " + msgSeqNum);
     }
 
-    void onFirmAhead(Firm firm, long expectedMsgSeqNum) {
+    void onEngineAhead(Engine engine, long expectedMsgSeqNum) {
         firmsAhead.incrementAndGet();
-        tell("firm_ahead", firm, "expects message " + expectedMsgSeqNum + ", which its stream has not reached");
+        tell("firm_ahead", engine, "expects message " + expectedMsgSeqNum + ", which this history has not led it to");
     }
 
-    /** Asks the sequence for a number in the firm's stream. Returns the token that it will come with, or 0 if it is too soon to ask. */
-    long reserveNumber(Firm firm, long nowNanos) {
-        if (!hasRoomInSequence() || !firm.mayReserve(nowNanos)) {
-            return ReportStream.NO_TOKEN;
+    /** @param claim null if the Logon could not be read */
+    void onLogonRefused(InetSocketAddress from, LoginClaim claim, String reason) {
+        logonsRefused.incrementAndGet();
+        if (logLines.isLeft(clock().nanoTime())) {
+            logLines.spend(LOG_LINE_NANOS, clock().nanoTime());
+            LOG.info("Refused a FIX Logon from {}{}: {}", from, claim == null ? "" : " for " + claim, reason);
         }
-        reserve(firm, ++lastToken);
+    }
+
+    /** Returns the token for a Logon or a reservation that may be sequenced now, or 0 if it is too soon. */
+    long newToken(Engine engine, long nowNanos) {
+        return hasRoomInSequence() && engine.mayReserve(nowNanos) ? ++lastToken : ReportStream.NO_TOKEN;
+    }
+
+    void logOn(Engine engine, long token, Logon logon) {
+        submit(
+                engine,
+                begin(new ClearingLogonEncoder())
+                        .sessionId(engine.sessionId)
+                        .token(token)
+                        .msgSeqNum(logon.msgSeqNum())
+                        .fixesCompId(logon.lifelong() ? Flag.No : Flag.Yes)
+                        .senderCompId(logon.compId()));
+    }
+
+    void reserve(Engine engine, Reservation reservation) {
+        submit(
+                engine,
+                begin(new ReserveClearingNumberEncoder())
+                        .sessionId(engine.sessionId)
+                        .token(reservation.token())
+                        .logon(reservation.logon())
+                        .received(reservation.received()));
+    }
+
+    /** Tells the core which number of the stream the engine expects. Returns the token that will show it to have heard. */
+    long resume(Engine engine, long logon, long expected) {
+        submit(
+                engine,
+                begin(new ClearingResumeEncoder())
+                        .sessionId(engine.sessionId)
+                        .token(++lastToken)
+                        .logon(logon)
+                        .expected(expected));
         return lastToken;
     }
 
@@ -166,18 +221,21 @@ public final class Clearing extends FrontEnd {
         return ingress.pendingBytes() <= MAX_UNCOMMITTED_BYTES;
     }
 
-    private void reserve(Firm firm, long token) {
-        reserve.sessionId(firm.sessionId).token(token);
-        ingress.service(request, 0, request.capacity(), firm.ticket);
+    private <E extends MessageEncoderFlyweight> E begin(E encoder) {
+        return Envelope.begin(encoder, header, request, 0);
+    }
+
+    private void submit(Engine engine, MessageEncoderFlyweight message) {
+        ingress.service(request, 0, Envelope.HEADER_BYTES + message.encodedLength(), engine.ticket);
     }
 
     /** A firm decides how often these happen, so only some go on the timeline. */
-    private void tell(String kind, Firm firm, String what) {
+    private void tell(String kind, Engine engine, String what) {
         long nowNanos = clock().nanoTime();
-        String topic = kind + firm.sessionId;
+        String topic = kind + engine.sessionId;
         if (nowNanos - eventAtNanos.getOrDefault(topic, nowNanos - EVENT_INTERVAL_NANOS) >= EVENT_INTERVAL_NANOS) {
             eventAtNanos.put(topic, nowNanos);
-            admin.event(kind, replicas().position(), "clearing session " + firm.sessionId + " " + what);
+            admin.event(kind, replicas().position(), "clearing session " + engine.sessionId + " " + what);
         }
     }
 }

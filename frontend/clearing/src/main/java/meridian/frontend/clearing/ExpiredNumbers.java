@@ -2,13 +2,9 @@ package meridian.frontend.clearing;
 
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
-import meridian.protocol.Envelope;
-import meridian.protocol.sbe.ClearingFillDecoder;
-import meridian.protocol.sbe.ClearingNumberReservedDecoder;
-import meridian.protocol.sbe.MessageHeaderDecoder;
-import org.agrona.DirectBuffer;
+import meridian.protocol.ClearingStream;
 
-/** Finds out whether numbers that are no longer retained were only session messages. The oldest message that is left says so. */
+/** Finds out whether numbers that are no longer retained were only session messages and repeats. The oldest message that is left says so. */
 final class ExpiredNumbers {
     enum Finding {
         NOT_YET,
@@ -17,9 +13,6 @@ final class ExpiredNumbers {
     }
 
     private final Cursor cursor;
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final ClearingFillDecoder fill = new ClearingFillDecoder();
-    private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
 
     /** The oldest retained number that is being looked into, or 0. The cursor is beyond it if that has expired meanwhile. */
     private long askedAbout;
@@ -41,7 +34,8 @@ final class ExpiredNumbers {
             return Finding.NOT_YET;
         }
         long number = cursor.next();
-        boolean noReport = run != null && number - sinceLastReport(run.bytes(), run.offset(number)) <= first;
+        boolean noReport =
+                run != null && number - ClearingStream.sinceLastReport(run.bytes(), run.offset(number)) <= first;
         stop();
         return noReport ? Finding.NO_REPORT : Finding.MAYBE_A_REPORT;
     }
@@ -50,11 +44,5 @@ final class ExpiredNumbers {
     void stop() {
         cursor.stop();
         askedAbout = 0;
-    }
-
-    private long sinceLastReport(DirectBuffer message, int offset) {
-        return Envelope.templateId(message, offset) == ClearingFillDecoder.TEMPLATE_ID
-                ? fill.wrapAndApplyHeader(message, offset, header).sinceLastReport()
-                : reserved.wrapAndApplyHeader(message, offset, header).sinceLastReport();
     }
 }

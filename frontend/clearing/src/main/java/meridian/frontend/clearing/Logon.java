@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.nio.charset.StandardCharsets;
-import java.util.zip.CRC32C;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.fix.FixMessage;
@@ -18,6 +16,7 @@ import meridian.protocol.fix.Tag;
  */
 record Logon(
         String compId,
+        boolean isForRecovery,
         long msgSeqNum,
         long heartbeatSeconds,
         boolean resets,
@@ -25,30 +24,30 @@ record Logon(
         long nextExpected,
         long sentEpochSecond) {
     private static final int MAX_HEARTBEAT_SECONDS = 3600;
-    private static final int MAX_IDENTIFIER_LENGTH = 64;
     private static final long CLOSE_SECONDS = 10;
     private static final long ABSURD_SECONDS = DAYS.toSeconds(3_650);
 
     static Logon read(FixMessage logon) {
-        if (logon.type() != Fix.LOGON || !Fix.VENUE.equals(logon.text(Tag.TARGET_COMP_ID))) {
-            throw new FixFormatException("the first message must be a Logon to " + Fix.VENUE);
-        }
+        require(logon.type() == Fix.LOGON, "the first message must be a Logon");
+        String target = logon.text(Tag.TARGET_COMP_ID);
+        require(
+                target.equals(Fix.VENUE) || target.equals(Fix.RECOVERY),
+                "TargetCompID (56) must be exactly " + Fix.VENUE + ", or " + Fix.RECOVERY + " to fetch reports");
+        String compId = logon.identifier(Tag.SENDER_COMP_ID);
+        require(compId.matches("[ -~]+"), "SenderCompID (49) must be printable ASCII");
+        require(
+                logon.has(Tag.USERNAME) && logon.text(Tag.USERNAME).matches("-?[0-9]+"),
+                "Username (553) must be the ID of a Clearing session, in digits alone");
+        require(logon.has(Tag.PASSWORD), "Password (554) is missing");
         return new Logon(
-                identifier(logon, Tag.SENDER_COMP_ID),
+                compId,
+                target.equals(Fix.RECOVERY),
                 logon.integer(Tag.MSG_SEQ_NUM),
                 logon.integer(Tag.HEART_BT_INT),
                 logon.flag(Tag.RESET_SEQ_NUM_FLAG),
                 logon.has(Tag.TARGET_SUB_ID) && Fix.LIFELONG.equals(logon.text(Tag.TARGET_SUB_ID)),
                 logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) ? logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0,
                 logon.epochSecond(Tag.SENDING_TIME));
-    }
-
-    static String identifier(FixMessage message, int tag) {
-        String text = message.text(tag);
-        if (text.length() > MAX_IDENTIFIER_LENGTH) {
-            throw new FixFormatException("tag " + tag + " is longer than " + MAX_IDENTIFIER_LENGTH);
-        }
-        return text;
     }
 
     /** What the answer's SendingTime is to be. An engine rejects what is far from its own time, whoever's clock is the wrong one. */
@@ -58,19 +57,25 @@ record Logon(
         return disagree ? SECONDS.toNanos(sentEpochSecond) : venueNanos;
     }
 
-    /** Tells this engine from the session's others, at every front end alike. */
-    int engine() {
-        CRC32C sum = new CRC32C();
-        sum.update(compId.getBytes(StandardCharsets.UTF_8));
-        return (int) sum.getValue();
+    Era eraOf(long number) {
+        return lifelong ? Era.LIFELONG : Era.of(number);
     }
 
     /** Null if it can be granted. */
     String fault() {
-        if (resets) {
+        if (isForRecovery && msgSeqNum != 1) {
+            return "in recovery, message numbers start at 1 with each Logon: set ResetOnLogon";
+        }
+        if (!isForRecovery && resets) {
             return "message numbers are for life: log on without ResetSeqNumFlag";
         }
         boolean inRange = heartbeatSeconds >= 1 && heartbeatSeconds <= MAX_HEARTBEAT_SECONDS;
         return inRange ? null : "HeartBtInt must be from 1 to " + MAX_HEARTBEAT_SECONDS;
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new FixFormatException(otherwise);
+        }
     }
 }

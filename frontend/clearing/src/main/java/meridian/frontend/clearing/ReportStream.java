@@ -5,21 +5,18 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
-import meridian.platform.Clock;
-import meridian.protocol.fix.ExecutionReport;
+import meridian.protocol.ClearingStream;
+import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
-import meridian.protocol.sbe.ClearingFillDecoder;
-import meridian.protocol.sbe.ClearingNumberReservedDecoder;
-import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 
 /**
- * What one FIX connection is sent. Every MsgSeqNum stands for a number of the clearing stream: a fill becomes an
- * ExecutionReport, and a number that this connection reserved becomes its next session message. A number that was reserved with
- * a negative token {@linkplain Rejections repeats} the report which that names, and any other becomes a gap fill. Nothing is stored,
- * so any front end can continue.
+ * What one FIX connection is sent. Every MsgSeqNum stands for a number of the session's stream. A report is written in FIX, and a
+ * number that this connection reserved becomes its next session message. A number that was reserved with a negative token
+ * {@linkplain Repeats repeats} the report which that names, and any other becomes a gap fill. Nothing is stored, so any front end
+ * can continue.
  */
 final class ReportStream {
     static final long NO_TOKEN = 0;
@@ -30,34 +27,29 @@ final class ReportStream {
     private static final int MESSAGES_PER_CYCLE = 256;
     private static final String BEFORE_RESET = "RESET";
 
-    private final FixSession session;
+    private final FixConnection connection;
     private final Clearing clearing;
-    private final Clock clock;
-    private final Firm firm;
+    private final Engine engine;
     private final Logon logon;
+    private final InboundNumbers inbound;
     private final FixWriter writer;
+    private final ReportWriter reports;
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
-    private final Rejections rejections = new Rejections();
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final ClearingFillDecoder fill = new ClearingFillDecoder();
-    private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
+    private final Repeats repeats = new Repeats();
 
-    /** The MsgSeqNum that the firm is said to expect first, or 0. */
-    private final long expected;
+    /** Null until the Logon has been sequenced. */
+    private LogonAnswer answer;
 
-    /** Null until the number of the first message has come. */
+    // These are null until it is answered.
+    private Resumption resumption;
+    private Era era;
     private Cursor cursor;
-
-    /** Finds the reports that are repeated. */
     private Cursor originals;
-
-    private ResentRejects resentRejects;
     private ExpiredNumbers expired;
 
-    /** Null unless the firm has been, or is about to be, asked for what it sent before its Logon. */
-    private SessionMessage askForRejects;
+    /** Null unless the engine has been, or is about to be, asked for what it sent before its Logon. */
+    private SessionMessage askForMissed;
 
-    private Era era;
     private long token = NO_TOKEN;
     private long reservedAtNanos;
 
@@ -67,23 +59,12 @@ final class ReportStream {
     /** 0 until the first message has gone out. */
     private long highestSent;
 
-    /** The number that answered its Logon, or 0. */
-    private long logonNumber;
-
-    /** Where the stream was when this connection was last served. After a pause, the stream moves before a close is read. */
-    private long servedThrough;
-
-    /** The first number that the firm lacked when it logged on. */
-    private long sentFrom;
-
-    // What lies between its first resends and its Logon, and so has not been sent after all.
-    private long skippedFrom;
-    private long skippedThrough;
-
     private long resendThrough;
-    private boolean hasResent;
     private boolean hasSentReports;
     private boolean loggedOnInEarlierEra;
+
+    /** The MsgSeqNum for which the Logon was answered in the earlier era, until the engine has borne that out. */
+    private long presumed;
 
     /** The next MsgSeqNum for a message that leads up to a reset. */
     private long spare = Era.LAST_MSG_SEQ_NUM + 1;
@@ -98,23 +79,22 @@ final class ReportStream {
         DONE
     }
 
-    /** @param expected the MsgSeqNum that this engine expected at its last attempt, or 0 */
-    ReportStream(FixSession session, Clearing clearing, Firm firm, Logon logon, long expected) {
-        this.session = session;
+    ReportStream(FixConnection connection, Clearing clearing, Engine engine, Logon logon, InboundNumbers inbound) {
+        this.connection = connection;
         this.clearing = clearing;
-        this.clock = clearing.clock();
-        this.firm = firm;
+        this.engine = engine;
         this.logon = logon;
-        this.expected = logon.nextExpected() != 0 ? logon.nextExpected() : expected;
-        this.writer = new FixWriter(Fix.VENUE, logon.compId());
-        this.reservedAtNanos = clock.nanoTime() - RESERVATION_SPACING_NANOS;
-        waiting.add(SessionMessage.logon(logon.heartbeatSeconds()));
-        firm.connections.add(this);
+        this.inbound = inbound;
+        writer = connection.newWriter();
+        reports = new ReportWriter(clearing);
+        reservedAtNanos = clearing.clock().nanoTime() - RESERVATION_SPACING_NANOS;
+        waiting.add(SessionMessage.logon(logon.heartbeatSeconds(), false));
+        engine.connections.add(this);
     }
 
     void enqueue(SessionMessage message) {
         waiting.add(message);
-        session.serveSoon();
+        connection.serveSoon();
     }
 
     int waitingMessages() {
@@ -135,11 +115,14 @@ final class ReportStream {
 
     /** New reports wait until the range has been sent again, so the client need not buffer them. 0 means no end. */
     void resend(long firstMsgSeqNum, long lastMsgSeqNum) {
+        if (resumption.awaitsEngine() && !resumption.onExpects(era, firstMsgSeqNum)) {
+            return;
+        }
         long highestMsgSeqNum = highestSent - era.base();
-        if (loggedOnInEarlierEra && !hasResent && firstMsgSeqNum < expected) {
-            session.refuse("your numbers have been reset since your last Logon here: log on again");
+        if (firstMsgSeqNum < presumed) {
+            connection.refuse("your numbers have been reset since your last Logon here: log on again");
         } else if (firstMsgSeqNum == 1 && era.base() > 0) {
-            sendGapFillOutsideStream(1, 2); // It was the Logon that reset the numbers.
+            sendGapFill(1, 2, true); // It was the Logon that reset the numbers.
             if (lastMsgSeqNum != 1) {
                 resend(2, lastMsgSeqNum);
             }
@@ -150,16 +133,10 @@ final class ReportStream {
             cursor.seek(resendThrough > 0 ? Math.min(from, cursor.next()) : from);
             expired.stop();
             resendThrough = Math.max(resendThrough, end);
-            if (!hasResent && from < sentFrom) {
-                skippedFrom = from;
-                skippedThrough = sentFrom - 1;
-                sentFrom = from;
-            }
-            skippedFrom = from <= skippedFrom ? Math.max(skippedFrom, end + 1) : skippedFrom;
-            hasResent = true;
-            session.serveSoon();
+            presumed = 0;
+            connection.serveSoon();
         } else if (highestSent == era.last() && firstMsgSeqNum < spare) {
-            sendGapFillOutsideStream(firstMsgSeqNum, spare);
+            sendGapFill(firstMsgSeqNum, spare, true);
             reset = Reset.NOT_DUE;
         }
     }
@@ -167,53 +144,31 @@ final class ReportStream {
     void onHeartbeat(String testRequestId) {
         if (reset == Reset.FIRM_TESTED && testRequestId.equals(BEFORE_RESET)) {
             reset = Reset.FIRM_READY;
-            session.serveSoon();
+            connection.serveSoon();
         }
     }
 
     void onLogonTooLow(long expectedMsgSeqNum) {
-        if (loggedOnInEarlierEra || era.isMissedBy(expectedMsgSeqNum, sentFrom)) {
-            firm.noteExpected(logon.compId(), expectedMsgSeqNum);
+        if (loggedOnInEarlierEra || era.isMissedBy(expectedMsgSeqNum, answer.number())) {
+            engine.noteExpected(expectedMsgSeqNum);
         } else {
-            clearing.onFirmAhead(firm, expectedMsgSeqNum);
+            resumption.onExpects(era, expectedMsgSeqNum);
         }
     }
 
     /** Returns whether a report is to be repeated for it. One that an engine cannot take at any time is repeated only once. */
     boolean onRejected(long msgSeqNum, boolean forItsTime) {
-        if (!isOfStream(msgSeqNum)) {
+        if (!isOfStream(msgSeqNum) || logon.lifelong()) {
             return false;
         }
-        long number = era.base() + msgSeqNum;
-        boolean hopeless = !forItsTime && rejections.isRepeat(number);
-        if (logon.lifelong()) {
+        long original = repeats.original(era.base() + msgSeqNum);
+        boolean hopeless = !forItsTime && original != era.base() + msgSeqNum;
+        clearing.onRejected(engine, msgSeqNum, hopeless);
+        if (hopeless || !repeats.owe(original)) {
             return false;
         }
-        clearing.onRejected(firm, msgSeqNum, hopeless);
-        long original = hopeless ? 0 : rejections.onRejected(number);
-        if (original != 0) {
-            repeat(original);
-        }
-        return original != 0;
-    }
-
-    /** For a rejection from before this Logon, which may have been heard then. Returns whether it is looked into. */
-    boolean onRejectedEarlier(long msgSeqNum) {
-        session.serveSoon();
-        return askForRejects != null && isOfStream(msgSeqNum) && resentRejects.add(era.base() + msgSeqNum);
-    }
-
-    private void onRejectLost(long original) {
-        if (!rejections.hasRepeated(original) && rejections.onRejected(original) != 0) {
-            clearing.onRejected(firm, original - Era.of(original).base(), false);
-            repeat(original);
-        }
-    }
-
-    /** The firm may leave before the repeat has its number, which is at least the next. */
-    private void repeat(long original) {
-        firm.repeat(original);
-        session.serveSoon();
+        engine.repeat(new Reservation(-original, answer.number(), inbound.received()));
+        return true;
     }
 
     /** After a reset, number 1 is the Logon that made it. */
@@ -222,41 +177,30 @@ final class ReportStream {
     }
 
     void onLive(long number, DirectBuffer message, int offset) {
-        if (cursor == null && isOurReservation(message, offset)) {
-            venueMinusLocalNanos = logon.answerTimeNanos(reserved.time()) - clock.nanoTime();
-            cursor = new Cursor(session, firm.stream(), number);
-            originals = new Cursor(session, firm.stream(), number);
-            expired = new ExpiredNumbers(new Cursor(session, firm.stream(), number));
-            resentRejects = new ResentRejects(new Cursor(session, firm.stream(), number), this::onRejectLost);
+        if (answer == null && isOurs(message, offset)) {
+            answer = LogonAnswer.read(number, message, offset);
+        } else if (resumption != null && !ClearingStream.isReport(message, offset)) {
+            resumption.onReserved(ClearingStream.token(message, offset));
         }
-        session.serveSoon();
+        connection.serveSoon();
     }
 
     int poll(long nowNanos) {
-        if (!session.isServed()) {
+        if (answer != null && !started() && connection.isServed()) {
+            answerLogon();
+        }
+        if (started()) {
+            resumption.poll(nowNanos);
+            leaveIfReplaced();
+        }
+        if (!connection.isServed() || (started() && !resumption.isSettled())) {
             return 0;
         }
-        servedThrough = firm.stream().lastNumber();
-        if (token == NO_TOKEN && !waiting.isEmpty() && nowNanos - reservedAtNanos >= RESERVATION_SPACING_NANOS) {
-            token = clearing.reserveNumber(firm, nowNanos);
-            if (token != NO_TOKEN) {
-                reservedAtNanos = nowNanos;
-                session.serveSoon();
-                return 1;
-            }
+        int work = reserveNumber(nowNanos) + (started() ? sendSome(nowNanos) : 0);
+        if ((started() && cursor.isBehind()) || (token == NO_TOKEN && !waiting.isEmpty())) {
+            connection.serveSoon();
         }
-        if (cursor != null && !started()) {
-            answerLogon(cursor.next());
-        }
-        int sent = started() ? sendSome(nowNanos) : 0;
-        if (started() && session.isServed() && !firm.hasManyToRepeat()) {
-            resentRejects.poll(nowNanos);
-        }
-        if ((started() && (cursor.isBehind() || resentRejects.isSearching()))
-                || (token == NO_TOKEN && !waiting.isEmpty())) {
-            session.serveSoon();
-        }
-        return sent;
+        return work;
     }
 
     void close() {
@@ -264,44 +208,75 @@ final class ReportStream {
             cursor.stop();
             originals.stop();
             expired.stop();
-            resentRejects.close();
         }
-        firm.connections.remove(this);
+        engine.connections.remove(this);
     }
 
-    private void answerLogon(long number) {
-        era = logon.lifelong() ? Era.LIFELONG : Era.of(number);
-        loggedOnInEarlierEra = era.isMissedBy(expected, number);
-        if (loggedOnInEarlierEra) {
-            era = era.previous();
-            spare = Math.max(spare, expected);
-            sendSessionMessage(spare++);
-            highestSent = era.last();
-        } else if (logon.nextExpected() > number - era.base()) {
-            session.onFirmAhead(logon.nextExpected());
-            return;
-        } else {
-            sendSessionMessage(number - era.base());
-            highestSent = number;
+    private int reserveNumber(long nowNanos) {
+        if (token != NO_TOKEN || waiting.isEmpty() || nowNanos - reservedAtNanos < RESERVATION_SPACING_NANOS) {
+            return 0;
         }
-        sentFrom = loggedOnInEarlierEra ? highestSent + 1 : highestSent;
-        logonNumber = number;
-        cursor.seek(highestSent + 1);
-        long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
-        if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {
+        token = clearing.newToken(engine, nowNanos);
+        if (token == NO_TOKEN) {
+            return 0;
+        }
+        reservedAtNanos = nowNanos;
+        if (answer == null) {
+            clearing.logOn(engine, token, logon);
+        } else {
+            clearing.reserve(
+                    engine, new Reservation(token, answer.number(), engine.owesRepeats() ? 0 : inbound.received()));
+        }
+        return 1;
+    }
+
+    private void leaveIfReplaced() {
+        if (engine.newestLogon() > answer.number()) {
+            connection.refuse("the session has logged on through another connection");
+        }
+    }
+
+    private void answerLogon() {
+        if (!answer.accepted()) {
+            connection.refuseAccess(
+                    Tag.SENDER_COMP_ID,
+                    "the session belongs to SenderCompID '" + answer.senderCompId()
+                            + "': each engine needs a session of its own");
+            return;
+        }
+        long number = answer.number();
+        long noted = engine.takeExpected();
+        long expected = logon.nextExpected() != 0 ? logon.nextExpected() : noted;
+        loggedOnInEarlierEra = logon.eraOf(number).isMissedBy(expected, number);
+        era = loggedOnInEarlierEra ? Era.of(number).previous() : logon.eraOf(number);
+        resumption = new Resumption(connection, clearing, engine, logon, answer);
+        long claimed = loggedOnInEarlierEra ? Math.min(expected, Era.LAST_MSG_SEQ_NUM + 1) : logon.nextExpected();
+        if (claimed != 0 && !resumption.onExpects(era, claimed)) {
+            return;
+        }
+        venueMinusLocalNanos =
+                logon.answerTimeNanos(answer.timeNanos()) - clearing.clock().nanoTime();
+        if (loggedOnInEarlierEra) {
+            presumed = expected;
+            spare = Math.max(spare, expected);
+        }
+        sendSessionMessage(loggedOnInEarlierEra ? spare++ : resumption.msgSeqNumOfAnswer(number - era.base(), noted));
+        highestSent = Math.min(number, era.last());
+        cursor = new Cursor(connection, engine.stream(), highestSent + 1);
+        originals = new Cursor(connection, engine.stream(), number);
+        expired = new ExpiredNumbers(new Cursor(connection, engine.stream(), number));
+        if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= Math.min(number - 1, era.last())) {
             resend(logon.nextExpected(), 0);
         }
-        if (!logon.lifelong() && logon.msgSeqNum() > 1) {
-            long last = logon.msgSeqNum() - 1;
-            askForRejects =
-                    SessionMessage.resendRequest(Math.max(1, last + 1 - ResentRejects.MESSAGES_ASKED_FOR), last);
-            enqueue(askForRejects);
+        askForMissed = logon.lifelong() ? null : inbound.askForMissed(answer.received());
+        if (askForMissed != null) {
+            enqueue(askForMissed);
         }
     }
 
     private int sendSome(long nowNanos) {
         int sent = 0;
-        while (sent < MESSAGES_PER_CYCLE && session.isServed() && session.hasRoom() && mayGoOnInEra()) {
+        while (sent < MESSAGES_PER_CYCLE && connection.isServed() && connection.hasRoom() && mayGoOnInEra()) {
             MessageRun run = cursor.fetch(nowNanos);
             if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()), nowNanos)) {
                 break;
@@ -311,13 +286,11 @@ final class ReportStream {
         if (resendThrough > 0 && cursor.oldestRetained() > cursor.next() && mayPassExpired(nowNanos)) {
             return sent;
         }
-        // A repeat is as gone as its original, and the firm can go on only after it.
-        long oldestRetained = originals.oldestRetained() != 0 ? cursor.next() + 1 : cursor.oldestRetained();
-        if (oldestRetained != 0) {
+        if (cursor.oldestRetained() != 0) {
             // A gap fill here would tell the firm that it had missed nothing.
-            session.refuse("messages before " + (oldestRetained - era.base()) + " are " + Fix.NOT_RETAINED);
-        } else if (rejections.isFull()) {
-            session.refuse("many reports have been repeated: log on again");
+            connection.refuse("messages before " + (cursor.oldestRetained() - era.base()) + " are " + Fix.NOT_RETAINED);
+        } else if (repeats.isFull()) {
+            connection.refuse("many reports have been repeated: log on again");
         } else if (!cursor.isBehind()) {
             originals.stop();
         }
@@ -330,8 +303,8 @@ final class ReportStream {
         ExpiredNumbers.Finding finding = expired.lookInto(first, cursor.oldestRetained(), nowNanos);
         if (finding == ExpiredNumbers.Finding.NO_REPORT) {
             long last = Math.min(cursor.oldestRetained() - 1, resendThrough);
-            sendGapFillOutsideStream(first - era.base(), last + 1 - era.base());
-            onSent(first, last);
+            sendGapFill(first - era.base(), last + 1 - era.base(), true);
+            onSent(last);
         }
         return finding != ExpiredNumbers.Finding.MAYBE_A_REPORT;
     }
@@ -345,51 +318,114 @@ final class ReportStream {
             era = era.next();
             spare = Era.LAST_MSG_SEQ_NUM + 1;
             loggedOnInEarlierEra = false;
-            SessionMessage.logon(logon.heartbeatSeconds()).body().accept(writer.begin(Fix.LOGON, 1, sendingNanos()));
-            session.send(writer.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'));
-            session.onNumbersReset();
+            presumed = 0;
+            SessionMessage.logon(logon.heartbeatSeconds(), true)
+                    .body()
+                    .accept(writer.begin(Fix.LOGON, 1, sendingNanos()));
+            connection.send(writer);
+            inbound.onReset();
             return true;
         }
         if (reset != Reset.FIRM_TESTED) {
             reset = Reset.FIRM_TESTED;
-            askForRejectsBeforeReset();
-            session.send(writer.begin(Fix.TEST_REQUEST, spare++, sendingNanos()).text(Tag.TEST_REQ_ID, BEFORE_RESET));
+            askForMissedBeforeReset();
+            connection.send(
+                    writer.begin(Fix.TEST_REQUEST, spare++, sendingNanos()).text(Tag.TEST_REQ_ID, BEFORE_RESET));
         }
         return false;
     }
 
     /** A reset makes the engine forget what it has sent. A number may have been reserved for the question, so a heartbeat takes that. */
-    private void askForRejectsBeforeReset() {
-        if (waiting.remove(askForRejects)) {
+    private void askForMissedBeforeReset() {
+        if (waiting.remove(askForMissed)) {
             waiting.add(SessionMessage.heartbeat());
-            askForRejects.body().accept(writer.begin(Fix.RESEND_REQUEST, spare++, sendingNanos()));
-            session.send(writer);
+            askForMissed.body().accept(writer.begin(Fix.RESEND_REQUEST, spare++, sendingNanos()));
+            connection.send(writer);
         }
     }
 
     /** Returns false if the message has to wait. */
     private boolean send(long number, DirectBuffer message, int offset, long nowNanos) {
-        if (isFill(message, offset)) {
-            if (!sendReport(number, number)) {
-                return false;
-            }
-        } else if (isOurReservation(message, offset)) {
+        boolean sent = true;
+        if (ClearingStream.isReport(message, offset)) {
+            sent = sendReport(number, false, message, offset);
+        } else if (isOurs(message, offset)) {
             sendSessionMessage(number - era.base());
-        } else if (reserved.token() < 0) {
-            long original = -reserved.token();
-            if (logon.lifelong() || !rejections.needs(number, original, hasNotSent(original), number <= highestSent)) {
-                sendGapFill(number);
-            } else if (!sendRepeat(number, original, nowNanos)) {
-                return false;
-            }
+        } else if (ClearingStream.token(message, offset) < 0 && !logon.lifelong()) {
+            sent = sendRepeat(number, -ClearingStream.token(message, offset), nowNanos);
         } else {
-            sendGapFill(number);
+            engine.onAnswer(LogonAnswer.read(number, message, offset)); // Live output can have holes.
+            leaveIfReplaced();
+            if (connection.isServed()) {
+                sendGapFill(number);
+            }
         }
-        onSent(number, number);
+        if (sent) {
+            onSent(number);
+        }
+        return sent;
+    }
+
+    private boolean sendRepeat(long number, long original, long nowNanos) {
+        boolean exists = original > 0 && original < number;
+        if (originals.next() != original) {
+            originals.seek(original);
+        }
+        MessageRun run = exists ? originals.fetch(nowNanos) : null;
+        if (run == null && exists && originals.oldestRetained() == 0) {
+            return false;
+        }
+        if (run == null || !ClearingStream.isReport(run.bytes(), run.offset(original))) {
+            sendGapFill(number); // What the engine rejected is no longer retained, or was no report.
+        } else if (!sendReport(number, true, run.bytes(), run.offset(original))) {
+            return false;
+        }
+        repeats.onSent(number, original);
         return true;
     }
 
-    private void onSent(long first, long last) {
+    private boolean sendReport(long number, boolean isRepeat, DirectBuffer report, int offset) {
+        if (!reports.load(report, offset)) {
+            return false;
+        }
+        long nowNanos = sendingNanos();
+        reports.begin(writer, number - era.base(), nowNanos);
+        if (number <= highestSent) {
+            // Engines log out if the original time is the later one.
+            markAsResent(Math.min(Envelope.timeNanos(report, offset), nowNanos));
+        }
+        if (isRepeat) {
+            writer.character(Tag.POSS_RESEND, 'Y');
+        }
+        connection.send(reports.writeBody(writer));
+        hasSentReports = true;
+        return true;
+    }
+
+    private void sendGapFill(long number) {
+        sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
+    }
+
+    private void sendGapFill(long msgSeqNum, long nextMsgSeqNum, boolean again) {
+        long nowNanos = sendingNanos();
+        writer.begin(Fix.SEQUENCE_RESET, msgSeqNum, nowNanos);
+        if (again) {
+            markAsResent(nowNanos);
+        }
+        connection.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, nextMsgSeqNum));
+    }
+
+    private void markAsResent(long firstSentNanos) {
+        writer.character(Tag.POSS_DUP_FLAG, 'Y').time(Tag.ORIG_SENDING_TIME, firstSentNanos);
+    }
+
+    private boolean isOurs(DirectBuffer message, int offset) {
+        return token != NO_TOKEN
+                && !ClearingStream.isReport(message, offset)
+                && ClearingStream.token(message, offset) == token;
+    }
+
+    private void onSent(long last) {
         highestSent = Math.max(highestSent, last);
         if (last == resendThrough) {
             resendThrough = 0;
@@ -399,88 +435,17 @@ final class ReportStream {
         }
     }
 
-    private boolean hasNotSent(long number) {
-        return number < sentFrom || (number >= skippedFrom && number <= skippedThrough);
-    }
-
-    private boolean sendRepeat(long number, long original, long nowNanos) {
-        if (originals.next() != original) {
-            originals.seek(original);
-        }
-        MessageRun run = original < number ? originals.fetch(nowNanos) : null;
-        if (run != null && isFill(run.bytes(), run.offset(original))) {
-            return sendReport(number, original);
-        }
-        if (run == null && original < number) {
-            return false;
-        }
-        rejections.forget(original);
-        sendGapFill(number); // What the firm rejected was no report.
-        return true;
-    }
-
-    /** Sends the fill that was last looked at. */
-    private boolean sendReport(long number, long original) {
-        ExecutionReport.Notation notation = clearing.notation(fill.instrumentId());
-        if (notation == null) {
-            return false;
-        }
-        begin(Fix.EXECUTION_REPORT, number - era.base(), number <= highestSent, fill.time());
-        if (number != original) {
-            writer.character(Tag.POSS_RESEND, 'Y');
-            rejections.onRepeated(number, original, number <= highestSent);
-        }
-        ExecutionReport.write(fill, notation, writer);
-        session.send(writer);
-        hasSentReports = true;
-        return true;
-    }
-
-    private void sendGapFill(long number) {
-        long msgSeqNum = number - era.base();
-        begin(Fix.SEQUENCE_RESET, msgSeqNum, number <= highestSent, reserved.time());
-        session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, msgSeqNum + 1));
-    }
-
-    private void sendGapFillOutsideStream(long msgSeqNum, long nextMsgSeqNum) {
-        begin(Fix.SEQUENCE_RESET, msgSeqNum, true, sendingNanos());
-        session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, nextMsgSeqNum));
-    }
-
     private void sendSessionMessage(long msgSeqNum) {
         SessionMessage message = waiting.remove();
         token = NO_TOKEN;
         message.body().accept(writer.begin(message.type(), msgSeqNum, sendingNanos()));
-        session.send(writer);
+        connection.send(writer);
         if (message.type() == Fix.LOGOUT) {
-            session.leave();
+            connection.leave();
         }
-    }
-
-    private boolean isFill(DirectBuffer message, int offset) {
-        boolean isFill = header.wrap(message, offset).templateId() == ClearingFillDecoder.TEMPLATE_ID;
-        if (isFill) {
-            fill.wrapAndApplyHeader(message, offset, header);
-        }
-        return isFill;
-    }
-
-    private boolean isOurReservation(DirectBuffer message, int offset) {
-        return header.wrap(message, offset).templateId() == ClearingNumberReservedDecoder.TEMPLATE_ID
-                && reserved.wrapAndApplyHeader(message, offset, header).token() == token
-                && token != NO_TOKEN;
     }
 
     private long sendingNanos() {
-        return clock.nanoTime() + venueMinusLocalNanos;
-    }
-
-    private void begin(char type, long msgSeqNum, boolean again, long venueTimeNanos) {
-        long nowNanos = sendingNanos();
-        writer.begin(type, msgSeqNum, nowNanos);
-        if (again) {
-            // Engines log out if the original time is the later one.
-            writer.character(Tag.POSS_DUP_FLAG, 'Y').time(Tag.ORIG_SENDING_TIME, Math.min(venueTimeNanos, nowNanos));
-        }
+        return clearing.clock().nanoTime() + venueMinusLocalNanos;
     }
 }

@@ -7,9 +7,13 @@ import meridian.protocol.fix.Tag;
 
 /** A session-level message that is waiting for its number. */
 record SessionMessage(char type, Consumer<FixWriter> body) {
-    static SessionMessage logon(long heartbeatSeconds) {
-        return new SessionMessage(
-                Fix.LOGON, body -> body.integer(Tag.ENCRYPT_METHOD, 0).integer(Tag.HEART_BT_INT, heartbeatSeconds));
+    static SessionMessage logon(long heartbeatSeconds, boolean resets) {
+        return new SessionMessage(Fix.LOGON, body -> {
+            body.integer(Tag.ENCRYPT_METHOD, 0).integer(Tag.HEART_BT_INT, heartbeatSeconds);
+            if (resets) {
+                body.character(Tag.RESET_SEQ_NUM_FLAG, 'Y');
+            }
+        });
     }
 
     static SessionMessage heartbeat() {

@@ -7,6 +7,12 @@ public final class Fix {
     /** The CompID of every drop copy replica. */
     public static final String VENUE = "MERIDIAN";
 
+    /** The CompID of the session in which a firm fetches reports by their numbers. */
+    public static final String RECOVERY = "MERIDIAN-RECOVERY";
+
+    /** How the Text of a Logout begins when the engine expects a number that this history cannot have led it to. */
+    public static final String CANNOT_RESUME = "cannot resume: ";
+
     /** How the Text of a refusal ends when it answers a ResendRequest that can never be met. */
     public static final String NOT_RETAINED = "no longer retained";
 
@@ -19,6 +25,11 @@ public final class Fix {
     public static final char EXECUTION_REPORT = '8';
     public static final char LOGON = 'A';
     public static final char BUSINESS_REJECT = 'j';
+    public static final String REPORT_REQUEST = "AD";
+    public static final String REPORT_REQUEST_ACK = "AQ";
+
+    /** Any whole number up to this one can be read. */
+    public static final long MAX_NUMBER = 100_000_000_000_000_000L;
 
     /** A SessionRejectReason. */
     public static final int BAD_SENDING_TIME = 10;

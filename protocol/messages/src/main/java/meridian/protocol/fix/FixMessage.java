@@ -12,6 +12,7 @@ import java.util.HexFormat;
  */
 public final class FixMessage {
     private static final int TAGS = 1024;
+    private static final int MAX_IDENTIFIER_BYTES = 64;
     private static final int SECOND_BYTES = "20270104-15:00:00".length();
 
     private final byte[] bytes;
@@ -58,6 +59,12 @@ public final class FixMessage {
         return ends[Tag.MSG_TYPE] - start == 1 ? (char) bytes[start] : 0;
     }
 
+    /** For a type of two characters. */
+    public boolean isOfType(String type) {
+        int start = startOf(Tag.MSG_TYPE);
+        return ends[Tag.MSG_TYPE] - start == 2 && bytes[start] == type.charAt(0) && bytes[start + 1] == type.charAt(1);
+    }
+
     public boolean has(int tag) {
         return seenIn[tag] == generation;
     }
@@ -69,6 +76,14 @@ public final class FixMessage {
     public String text(int tag) {
         int start = startOf(tag);
         return new String(bytes, start, ends[tag] - start, StandardCharsets.US_ASCII);
+    }
+
+    /** A text that is short enough to be sent back. */
+    public String identifier(int tag) {
+        if (ends[tag] - startOf(tag) > MAX_IDENTIFIER_BYTES) {
+            throw new FixFormatException("tag " + tag + " is longer than " + MAX_IDENTIFIER_BYTES);
+        }
+        return text(tag);
     }
 
     /** A whole number, not negative. */

@@ -44,8 +44,16 @@ public final class FixWriter {
 
     public FixWriter begin(char type, long number, long sendingEpochNanos) {
         end = BODY_START;
-        return character(Tag.MSG_TYPE, type)
-                .text(Tag.SENDER_COMP_ID, sender)
+        return character(Tag.MSG_TYPE, type).header(number, sendingEpochNanos);
+    }
+
+    public FixWriter begin(String type, long number, long sendingEpochNanos) {
+        end = BODY_START;
+        return text(Tag.MSG_TYPE, type).header(number, sendingEpochNanos);
+    }
+
+    private FixWriter header(long number, long sendingEpochNanos) {
+        return text(Tag.SENDER_COMP_ID, sender)
                 .text(Tag.TARGET_COMP_ID, target)
                 .integer(Tag.MSG_SEQ_NUM, number)
                 .time(Tag.SENDING_TIME, sendingEpochNanos, sendingSecond);

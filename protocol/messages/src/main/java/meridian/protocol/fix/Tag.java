@@ -49,7 +49,13 @@ public final class Tag {
     public static final int SECONDARY_EXEC_ID = 527;
     public static final int USERNAME = 553;
     public static final int PASSWORD = 554;
+    public static final int TRADE_REQUEST_ID = 568;
+    public static final int TRADE_REQUEST_TYPE = 569;
+    public static final int TRADE_REPORT_ID = 571;
+    public static final int TRADE_REQUEST_RESULT = 749;
+    public static final int TRADE_REQUEST_STATUS = 750;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
+    public static final int SECONDARY_TRADE_REPORT_ID = 818;
     public static final int LAST_LIQUIDITY_IND = 851;
 
     private Tag() {}

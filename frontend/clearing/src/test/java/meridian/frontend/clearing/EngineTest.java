@@ -15,44 +15,44 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class FirmTest {
-    private final Firm firm = new Firm(2, 0);
+class EngineTest {
+    private final Engine engine = new Engine(2, 0);
 
     @BeforeEach
     void twoRepeatsAreAskedForAndOneIsSequenced() {
         giveTicket(11);
-        firm.repeat(5);
-        firm.repeat(6);
-        assertThat(firm.nextToRepeat(0)).isEqualTo(5);
-        assertThat(firm.nextToRepeat(0)).isEqualTo(6);
+        engine.repeat(new Reservation(-5, 4, 5));
+        engine.repeat(new Reservation(-6, 4, 6));
+        assertThat(engine.nextToRepeat(0).token()).isEqualTo(-5);
+        assertThat(engine.nextToRepeat(0).token()).isEqualTo(-6);
         UnsafeBuffer repeat =
                 new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ClearingNumberReservedEncoder.BLOCK_LENGTH]);
         new ClearingNumberReservedEncoder()
                 .wrapAndApplyHeader(repeat, 0, new MessageHeaderEncoder())
                 .token(-5);
-        firm.onOutput(7, repeat, 0, repeat.capacity());
+        engine.onOutput(7, repeat, 0, repeat.capacity());
     }
 
     @Test
     void theOtherIsAskedForAgainWithANewTicket() {
         giveTicket(11);
-        assertThat(firm.nextToRepeat(0)).isZero();
+        assertThat(engine.nextToRepeat(0)).isNull();
 
         giveTicket(13);
-        assertThat(firm.nextToRepeat(0)).isEqualTo(6);
-        assertThat(firm.nextToRepeat(0)).isZero();
+        assertThat(engine.nextToRepeat(0).token()).isEqualTo(-6);
+        assertThat(engine.nextToRepeat(0)).isNull();
     }
 
     @Test
     void unlessThatComesMuchLater() {
-        assertThat(firm.nextToRepeat(MINUTES.toNanos(2))).isZero();
+        assertThat(engine.nextToRepeat(MINUTES.toNanos(2))).isNull();
         giveTicket(13);
 
-        assertThat(firm.nextToRepeat(MINUTES.toNanos(2))).isZero();
+        assertThat(engine.nextToRepeat(MINUTES.toNanos(2))).isNull();
     }
 
     private void giveTicket(long ticket) {
-        firm.onAdmitted(
+        engine.onAdmitted(
                 new LoginClaim(2, "secret"),
                 new LoginVerdict(
                         Access.ADMITTED, true, SessionKind.Clearing, 0, 0, 0, 0, ticket, 0, 0, 0, StreamHistory.NONE));

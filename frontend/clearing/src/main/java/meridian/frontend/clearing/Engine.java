@@ -5,27 +5,22 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
 import meridian.delivery.ReplicaPair;
 import meridian.frontend.common.SharedStream;
 import meridian.platform.Allowance;
-import meridian.protocol.Envelope;
-import meridian.protocol.sbe.ClearingNumberReservedDecoder;
-import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.ClearingStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** A clearing session that has logged on here, and the newest messages of its stream. It outlives its connections. */
-final class Firm {
+/** The session of one FIX engine that has logged on here, and the newest messages of its stream. It outlives its connections. */
+final class Engine {
     static final int MAX_CONNECTIONS = 8;
 
     /** Reservations enter the sequence, so a firm must not be able to cause them at will, however often it logs on. */
@@ -40,26 +35,21 @@ final class Firm {
     /** A new ticket comes within seconds of the old one's end. */
     private static final long DOUBT_NANOS = MINUTES.toNanos(1);
 
-    private static final int MAX_ENGINES = 64;
-
     final int sessionId;
     final List<ReportStream> connections = new ArrayList<>();
 
     private final Allowance reservations;
     private final Allowance repeats;
-    private final Queue<Long> toRepeat = new ArrayDeque<>();
-    /** When each repeat was asked for that has not been seen in the stream, oldest first. The leader drops one whose ticket is out of date. */
+    private final Queue<Reservation> toRepeat = new ArrayDeque<>();
+    /** By token, when each repeat was asked for that has not been seen in the stream, oldest first. The leader drops one whose ticket is out of date. */
     private final Map<Long, Long> awaited = new LinkedHashMap<>();
 
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
-    private final Queue<FixSession> leaving = new ArrayDeque<>();
+    private final Queue<FixConnection> leaving = new ArrayDeque<>();
 
-    /** By SenderCompID: the MsgSeqNum that an engine expected, when this front end's was too low for it. Negative if it was beyond the stream. */
-    private final Map<String, Long> expectations = new HashMap<>();
+    /** The MsgSeqNum that the engine expected, when this front end's was too low for it, or 0. */
+    private long expected;
 
-    /** Those that the archives are to be told of in the next round, even if they have left by then or have given no receipt. */
-    private final Set<Integer> enginesSeen = new HashSet<>();
+    private long newestLogon;
 
     /** What the sequence demands for a reservation. */
     long ticket;
@@ -69,7 +59,7 @@ final class Firm {
 
     private SharedStream stream;
 
-    Firm(int sessionId, long nowNanos) {
+    Engine(int sessionId, long nowNanos) {
         this.sessionId = sessionId;
         reservations = new Allowance(0, nowNanos);
         repeats = new Allowance(REPEAT_BURST_NANOS, nowNanos);
@@ -80,15 +70,21 @@ final class Firm {
         return stream;
     }
 
+    /** Each connection has a FIX header of its own, so reports are kept as the core wrote them. */
+    static SharedStream newStream(int sessionId) {
+        return new SharedStream(sessionId, Engine::copy);
+    }
+
     void forgetOutput() {
-        // Each connection has a FIX header of its own, so fills are kept as the core wrote them.
-        stream = new SharedStream(sessionId, Firm::copy);
+        stream = newStream(sessionId);
+        newestLogon = 0;
     }
 
     /** A replica sends only from when it is shown the password, so a message may follow a hole, or come late to fill one. */
     void onOutput(long number, DirectBuffer message, int offset, int length) {
-        if (!awaited.isEmpty() && Envelope.templateId(message, offset) == ClearingNumberReservedDecoder.TEMPLATE_ID) {
-            awaited.remove(-reserved.wrapAndApplyHeader(message, offset, header).token());
+        if (!ClearingStream.isReport(message, offset)) {
+            awaited.remove(ClearingStream.token(message, offset));
+            onAnswer(LogonAnswer.read(number, message, offset));
         }
         if (number > stream.lastNumber()) {
             stream.skipThrough(number - 1);
@@ -99,22 +95,29 @@ final class Firm {
         }
     }
 
-    /** A replica that has just been shown the password sends what follows this number. */
-    void onSuppliedAfter(long number) {
-        stream.skipThrough(number);
+    /** @param answer may be null */
+    void onAnswer(LogonAnswer answer) {
+        if (answer != null && answer.accepted()) {
+            newestLogon = Math.max(newestLogon, answer.number());
+        }
+    }
+
+    /** Every connection whose Logon has a lower number has lost the session. */
+    long newestLogon() {
+        return newestLogon;
     }
 
     void onAdmitted(LoginClaim admitted, LoginVerdict verdict) {
         claim = admitted;
         if (verdict.ticket() != ticket) {
-            toRepeat.addAll(awaited.keySet());
+            awaited.keySet().forEach(token -> toRepeat.add(new Reservation(token, 0, 0)));
             awaited.clear();
         }
         ticket = verdict.ticket();
     }
 
     void renewTicket(ReplicaPair replicas) {
-        if (claim == null || (connections.isEmpty() && leaving.stream().noneMatch(FixSession::isOpen))) {
+        if (claim == null || (connections.isEmpty() && leaving.stream().noneMatch(FixConnection::isOpen))) {
             return;
         }
         LoginClaim shown = claim;
@@ -131,28 +134,33 @@ final class Firm {
         return spend(reservations, nowNanos);
     }
 
-    void repeat(long number) {
-        toRepeat.add(number);
+    void repeat(Reservation repeat) {
+        toRepeat.add(repeat);
+    }
+
+    /** Whether a rejection has been read, and would still be lost with this process. */
+    boolean owesRepeats() {
+        return !toRepeat.isEmpty() || !awaited.isEmpty();
     }
 
     boolean hasManyToRepeat() {
         return toRepeat.size() >= MAX_WAITING_REPEATS;
     }
 
-    /** The number of a report for which another may be reserved now, or 0. */
-    long nextToRepeat(long nowNanos) {
+    /** The repeat for which a number may be reserved now, or null. */
+    Reservation nextToRepeat(long nowNanos) {
         while (!awaited.isEmpty() && nowNanos - awaited.values().iterator().next() > DOUBT_NANOS) {
             awaited.remove(awaited.keySet().iterator().next());
         }
         if (toRepeat.isEmpty() || !spend(repeats, nowNanos)) {
-            return 0;
+            return null;
         }
-        awaited.putIfAbsent(toRepeat.element(), nowNanos);
+        awaited.putIfAbsent(toRepeat.element().token(), nowNanos);
         return toRepeat.remove();
     }
 
     /** A machine that has died never closes its connection, so only the newest few are waited for. */
-    void awaitClose(FixSession connection) {
+    void awaitClose(FixConnection connection) {
         leaving.removeIf(earlier -> !earlier.isOpen());
         if (leaving.size() == MAX_CONNECTIONS) {
             leaving.remove().close();
@@ -160,17 +168,15 @@ final class Firm {
         leaving.add(connection);
     }
 
-    void noteExpected(String compId, long msgSeqNum) {
-        if (expectations.size() == MAX_ENGINES) {
-            expectations.clear();
-        }
-        expectations.put(compId, msgSeqNum);
+    void noteExpected(long msgSeqNum) {
+        expected = msgSeqNum;
     }
 
     /** 0 if none is known. It is told once, since the engine may move on elsewhere. */
-    long takeExpected(String compId) {
-        Long expected = expectations.remove(compId);
-        return expected == null ? 0 : expected;
+    long takeExpected() {
+        long noted = expected;
+        expected = 0;
+        return noted;
     }
 
     private static boolean spend(Allowance allowance, long nowNanos) {

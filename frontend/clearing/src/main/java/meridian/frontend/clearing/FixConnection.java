@@ -1,0 +1,230 @@
+package meridian.frontend.clearing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.InetSocketAddress;
+import meridian.delivery.Asker;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import meridian.frontend.common.ClientConnection;
+import meridian.platform.net.Link;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixFormatException;
+import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.FixReader;
+import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.soup.Notice;
+import org.agrona.DirectBuffer;
+
+/** One client of the clearing port. It checks the Logon, and leaves the rest to a {@link FixSession}. */
+final class FixConnection extends ClientConnection {
+    private final Clearing clearing;
+    private final InetSocketAddress address;
+    private final FixReader reader = new FixReader(this::onMessage);
+    private String compId = Fix.VENUE;
+    private Logon logon;
+    private FixSession session;
+    private Asker showing;
+    private long lastMsgSeqNum;
+    private boolean hasSpoken;
+    private boolean tested;
+
+    FixConnection(Clearing clearing, Link link) {
+        super(clearing, link);
+        this.clearing = clearing;
+        address = link.remoteAddress();
+    }
+
+    @Override
+    protected void onFrame(DirectBuffer frame, int offset, int length) {
+        hasSpoken = true;
+        try {
+            reader.read(frame, offset, length);
+        } catch (FixFormatException e) {
+            refuse(e.getMessage());
+            close();
+        }
+    }
+
+    @Override
+    protected void onVerdict(LoginVerdict verdict) {
+        if (!verdict.admits() || verdict.kind() != SessionKind.Clearing) {
+            refuseAccess(Tag.PASSWORD, refusal(verdict));
+            return;
+        }
+        String whyNot = logon.fault() != null ? logon.fault() : takePlace();
+        if (whyNot != null) {
+            refuse(whyNot);
+            return;
+        }
+        if (logon.isForRecovery()) {
+            session = new RecoverySession(this, clearing, claim().sessionId(), logon);
+        } else {
+            Engine engine = clearing.engine(claim().sessionId());
+            engine.onAdmitted(claim(), verdict);
+            session = new DropCopySession(this, clearing, engine, logon);
+        }
+        showPassword();
+    }
+
+    @Override
+    protected void onAccessConfirmed() {
+        if (session != null) {
+            showPassword();
+        }
+    }
+
+    @Override
+    protected int serve(long nowNanos) {
+        return session.serve(nowNanos);
+    }
+
+    @Override
+    protected boolean loggedIn() {
+        return session != null && session.isLoggedOn();
+    }
+
+    @Override
+    protected boolean mustBeHeardOut() {
+        return session != null && session.mustBeHeardOut();
+    }
+
+    @Override
+    protected boolean hasSaidAll(long nowNanos) {
+        return session.hasSaidAll(nanosSinceHeard(nowNanos));
+    }
+
+    @Override
+    protected boolean isBacklogged() {
+        return session != null && session.isBacklogged();
+    }
+
+    @Override
+    protected void drop(Notice.Code code, String reason) {
+        if (mustBeHeardOut() && (code == Notice.Code.SLOW_READER || code == Notice.Code.CUT_OFF)) {
+            refuse(reason);
+        } else if (hasSpoken && logon == null && code == Notice.Code.TIMED_OUT) {
+            refuse("no whole Logon has come: check its BodyLength, and that each field ends with the byte 1");
+        } else {
+            close();
+        }
+    }
+
+    @Override
+    protected void onClosed() {
+        if (session != null) {
+            session.stop();
+        }
+    }
+
+    void send(FixWriter message) {
+        sendFrame(message.finish(), message.offset(), message.length());
+    }
+
+    /** Ends the session at once, with a message that no engine counts. */
+    void refuse(String reason) {
+        end(refusalOf(reason), reason);
+    }
+
+    /** The same for a Logon that this field will keep out at every front end. */
+    void refuseAccess(int tag, String reason) {
+        end(refusalOf(reason).integer(Tag.REF_TAG_ID, tag), reason);
+    }
+
+    /** The same with a Logout, which engines show to their application. Some count it, so it is only for one that is too far on already. */
+    void logOutUnnumbered(String reason, long sendingNanos) {
+        end(newWriter().begin(Fix.LOGOUT, Fix.NO_NUMBER, sendingNanos).text(Tag.TEXT, reason), reason);
+    }
+
+    /** Nothing more is sent. */
+    void leave() {
+        if (mustBeHeardOut()) {
+            session.stop();
+            retire();
+            clearing.engine(claim().sessionId()).awaitClose(this);
+        } else {
+            close();
+        }
+    }
+
+    void waiveCost() {
+        waiveCostOfFrame();
+    }
+
+    FixWriter newWriter() {
+        return new FixWriter(logon != null && logon.isForRecovery() ? Fix.RECOVERY : Fix.VENUE, compId);
+    }
+
+    boolean hasFallenSilent(long nowNanos) {
+        return nanosSinceHeard(nowNanos) > 3 * SECONDS.toNanos(logon.heartbeatSeconds());
+    }
+
+    /** The TestRequest or Heartbeat that is due, or null. */
+    SessionMessage keepAlive(long nowNanos) {
+        long intervalNanos = SECONDS.toNanos(logon.heartbeatSeconds());
+        if (!tested && nanosSinceHeard(nowNanos) > intervalNanos * 3 / 2) {
+            tested = true;
+            return SessionMessage.testRequest("ALIVE");
+        }
+        return nanosSinceSent(nowNanos) >= intervalNanos ? SessionMessage.heartbeat() : null;
+    }
+
+    private void onMessage(FixMessage message) {
+        if (!isOpen()) {
+            return;
+        }
+        tested = false;
+        lastMsgSeqNum = message.integer(Tag.MSG_SEQ_NUM);
+        if (logon == null && message.type() == Fix.HEARTBEAT) {
+            send(refusalOf(isAvailable() ? "available" : "unavailable"));
+            close();
+        } else if (logon == null) {
+            compId = message.identifier(Tag.SENDER_COMP_ID);
+            logon = Logon.read(message);
+            logIn(message.text(Tag.USERNAME), message.text(Tag.PASSWORD));
+        } else if (loggedIn()) {
+            session.onMessage(message);
+        } else {
+            refuse("nothing may be sent until the Logon has been answered");
+        }
+    }
+
+    private void end(FixWriter lastMessage, String reason) {
+        if (isServed()) {
+            if (!loggedIn()) {
+                clearing.onLogonRefused(address, claim(), reason);
+            }
+            send(lastMessage);
+            leave();
+        }
+    }
+
+    private FixWriter refusalOf(String reason) {
+        return newWriter()
+                .begin(Fix.REJECT, Fix.NO_NUMBER, clearing.replicas().venueNanos())
+                .integer(Tag.REF_SEQ_NUM, lastMsgSeqNum)
+                .text(Tag.TEXT, reason);
+    }
+
+    /** A replica sends a firm's messages only on a link that has shown its password, and forgets that when access may change. */
+    private void showPassword() {
+        showing = new Asker() {
+            @Override
+            public void onAnswer(DirectBuffer answer, int offset, int length) {
+                LoginVerdict verdict = LoginVerdict.decode(answer, offset);
+                if (verdict.admits() && isWanted()) {
+                    session.onSuppliedAfter(verdict.lastResponse());
+                    serveSoon();
+                }
+            }
+
+            @Override
+            public boolean isWanted() {
+                return showing == this && isOpen();
+            }
+        };
+        clearing.replicas().askEach(Question.LOGIN, claim().encode(), showing);
+    }
+}

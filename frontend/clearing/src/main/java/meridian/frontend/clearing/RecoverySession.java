@@ -1,0 +1,170 @@
+package meridian.frontend.clearing;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import meridian.delivery.topics.ReportCount;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.ReportRequest;
+import meridian.protocol.fix.Tag;
+import org.agrona.DirectBuffer;
+
+/**
+ * Tells a firm its highest report number, and sends it any range of its reports. Its MsgSeqNums last only as long as the connection,
+ * so it puts nothing into the sequence and disturbs no engine.
+ */
+final class RecoverySession implements FixSession {
+    private static final int MAX_WAITING = 16;
+
+    private record Waiting(ReportRequest request, long sinceNanos) {}
+
+    private final FixConnection connection;
+    private final Clearing clearing;
+    private final int sessionId;
+    private final FixWriter writer;
+    private final ReportWriter reports;
+    private final long venueMinusLocalNanos;
+    private final Queue<SessionMessage> messages = new ArrayDeque<>();
+    private final Queue<Waiting> requests = new ArrayDeque<>();
+    private long lastSent;
+
+    // Of the first request, which goes through these in turn.
+    private boolean awaitsCount;
+    private ReportCount count = ReportCount.UNKNOWN;
+    private ReportRange range;
+
+    RecoverySession(FixConnection connection, Clearing clearing, int sessionId, Logon logon) {
+        this.connection = connection;
+        this.clearing = clearing;
+        this.sessionId = sessionId;
+        writer = connection.newWriter();
+        reports = new ReportWriter(clearing);
+        venueMinusLocalNanos = logon.answerTimeNanos(clearing.replicas().venueNanos())
+                - clearing.clock().nanoTime();
+        messages.add(SessionMessage.logon(logon.heartbeatSeconds(), logon.resets()));
+    }
+
+    @Override
+    public boolean isLoggedOn() {
+        return lastSent > 0;
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return messages.size() + requests.size() > MAX_WAITING;
+    }
+
+    @Override
+    public void onMessage(FixMessage message) {
+        if (message.isOfType(Fix.REPORT_REQUEST)) {
+            requests.add(
+                    new Waiting(ReportRequest.read(message), clearing.clock().nanoTime()));
+        } else {
+            switch (message.type()) {
+                case Fix.HEARTBEAT, Fix.REJECT, Fix.BUSINESS_REJECT -> {}
+                case Fix.TEST_REQUEST -> messages.add(SessionMessage.heartbeat(message.identifier(Tag.TEST_REQ_ID)));
+                case Fix.LOGOUT -> messages.add(SessionMessage.logout("as requested"));
+                default ->
+                    messages.add(SessionMessage.logout(
+                            "recovery takes only TradeCaptureReportRequests, and resends nothing"));
+            }
+        }
+        connection.serveSoon();
+    }
+
+    @Override
+    public int serve(long nowNanos) {
+        keepAlive(nowNanos);
+        int work = 0;
+        for (; !messages.isEmpty() && connection.hasRoom(); work++) {
+            SessionMessage message = messages.remove();
+            message.body().accept(writer.begin(message.type(), ++lastSent, sendingNanos()));
+            connection.send(writer);
+            if (message.type() == Fix.LOGOUT) {
+                connection.close();
+            }
+        }
+        if (!requests.isEmpty() && connection.isOpen()) {
+            work += connection.hasRoom() ? serveFirstRequest(nowNanos) : 0;
+            connection.serveSoon();
+        }
+        return work;
+    }
+
+    @Override
+    public void stop() {
+        if (range != null) {
+            range.stop();
+            range = null;
+        }
+    }
+
+    private void keepAlive(long nowNanos) {
+        if (messages.isEmpty()) {
+            SessionMessage due = connection.hasFallenSilent(nowNanos) && requests.isEmpty()
+                    ? SessionMessage.logout("no heartbeat")
+                    : connection.keepAlive(nowNanos);
+            if (due != null) {
+                messages.add(due);
+            }
+        }
+    }
+
+    private int serveFirstRequest(long nowNanos) {
+        ReportRequest request = requests.element().request();
+        if (count.equals(ReportCount.UNKNOWN)) {
+            askForCount();
+            return 0;
+        }
+        long highest = count.lastReportNumber();
+        if (range == null) {
+            if (request.fault(highest) != null) {
+                return finish(request.reject(beginAnswer(), request.fault(highest)));
+            }
+            range = new ReportRange(connection, count, request.first(highest), request.last(highest));
+        }
+        int work = range.poll(nowNanos, this::offer);
+        if (range.oldestRetained() != 0) {
+            String reason = "reports before " + range.oldestRetained() + " are " + Fix.NOT_RETAINED;
+            return finish(request.reject(beginAnswer(), reason));
+        }
+        return range.isDone() ? finish(request.complete(beginAnswer(), highest)) : work;
+    }
+
+    /** The count must cover every report that any engine had been sent, through any front end, when the request came. */
+    private void askForCount() {
+        if (!awaitsCount && clearing.isUpToDateAsOf(requests.element().sinceNanos())) {
+            awaitsCount = true;
+            clearing.replicas().ask(ReportCount.TOPIC, ReportCount.question(sessionId), (answer, offset, length) -> {
+                awaitsCount = false;
+                count = ReportCount.decode(answer, offset);
+            });
+        }
+    }
+
+    private boolean offer(DirectBuffer report, int offset) {
+        if (!connection.hasRoom() || !reports.load(report, offset)) {
+            return false;
+        }
+        reports.begin(writer, ++lastSent, sendingNanos()).character(Tag.POSS_RESEND, 'Y');
+        connection.send(reports.writeBody(writer));
+        return true;
+    }
+
+    private FixWriter beginAnswer() {
+        return writer.begin(Fix.REPORT_REQUEST_ACK, ++lastSent, sendingNanos());
+    }
+
+    private int finish(FixWriter answer) {
+        connection.send(answer);
+        requests.remove();
+        count = ReportCount.UNKNOWN;
+        stop();
+        return 1;
+    }
+
+    private long sendingNanos() {
+        return clearing.clock().nanoTime() + venueMinusLocalNanos;
+    }
+}
