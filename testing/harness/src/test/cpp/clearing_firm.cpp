@@ -1,6 +1,8 @@
-// QuickFIX for C++ as a clearing firm, for StockEnginesTest. It prints each ExecID, and "logon" at each Logon.
+// QuickFIX for C++ as a clearing firm, for StockEnginesTest. It prints each report's number and ExecID,
+// the Text of each Logout and acknowledgement, and "logon" at each Logon.
 //   clearing_firm SETTINGS FIRST_EXPECTED_NUMBER
-// It obeys the lines "password WORD", "stall MILLISECONDS" and "refuse next", and ends with its input.
+// It obeys the lines "password WORD", "stall MILLISECONDS", "refuse next", "expect NUMBER" and "fetch FIRST LAST",
+// and ends with its input.
 #include <quickfix/Application.h>
 #include <quickfix/MessageStore.h>
 #include <quickfix/Session.h>
@@ -30,13 +32,25 @@ struct ClearingFirm : FIX::NullApplication {
     }
   }
 
+  void fromAdmin(const FIX::Message& message, const FIX::SessionID&)
+      throw(FIX::FieldNotFound, FIX::IncorrectDataFormat, FIX::IncorrectTagValue, FIX::RejectLogon) override {
+    if (message.getHeader().getField(FIX::FIELD::MsgType) == FIX::MsgType_Logout) {
+      std::cout << "text " << message.getField(FIX::FIELD::Text) << std::endl;
+    }
+  }
+
   void fromApp(const FIX::Message& report, const FIX::SessionID&)
       throw(FIX::FieldNotFound, FIX::IncorrectDataFormat, FIX::IncorrectTagValue, FIX::UnsupportedMessageType) override {
+    if (report.getHeader().getField(FIX::FIELD::MsgType) == FIX::MsgType_TradeCaptureReportRequestAck) {
+      std::cout << "text " << report.getField(FIX::FIELD::Text) << std::endl;
+      return;
+    }
     if (refusing.exchange(false)) {
       std::cout << "refused" << std::endl;
       throw FIX::UnsupportedMessageType();
     }
-    std::cout << report.getField(FIX::FIELD::ExecID) << std::endl;
+    std::cout << "report " << report.getField(FIX::FIELD::SecondaryOrderID) << std::endl;
+    std::cout << "execId " << report.getField(FIX::FIELD::ExecID) << std::endl;
     std::this_thread::sleep_for(std::chrono::milliseconds(stallMillis.exchange(0)));
   }
 };
@@ -46,10 +60,26 @@ int main(int, char** arguments) {
   FIX::MemoryStoreFactory stores;
   ClearingFirm firm;
   FIX::SocketInitiator initiator(firm, stores, settings);
-  FIX::Session::lookupSession(*settings.getSessions().begin())->setNextTargetMsgSeqNum(std::atoi(arguments[2]));
+  FIX::Session* session = FIX::Session::lookupSession(*settings.getSessions().begin());
+  session->setNextTargetMsgSeqNum(std::atoi(arguments[2]));
   for (std::string command, value; std::cin >> command >> value;) {
     if (command == "stall") {
       firm.stallMillis = std::stoi(value);
+      continue;
+    }
+    if (command == "expect") {
+      session->setNextTargetMsgSeqNum(std::stoi(value));
+      continue;
+    }
+    if (command == "fetch") {
+      FIX::Message request;
+      request.getHeader().setField(FIX::FIELD::MsgType, FIX::MsgType_TradeCaptureReportRequest);
+      request.setField(FIX::FIELD::TradeRequestID, "missing");
+      request.setField(FIX::FIELD::TradeRequestType, "0");
+      request.setField(FIX::FIELD::TradeReportID, value);
+      std::cin >> value;
+      request.setField(FIX::FIELD::SecondaryTradeReportID, value);
+      session->send(request);
       continue;
     }
     if (command == "refuse") {

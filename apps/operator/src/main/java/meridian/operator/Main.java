@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import meridian.client.RejectedException;
 import meridian.client.SessionException;
+import meridian.client.dropcopy.ReportException;
 import meridian.client.query.QueryException;
 import meridian.operator.cli.Commands;
 import meridian.operator.cli.nodes.Preloading;
@@ -42,6 +43,7 @@ public final class Main {
             SessionException.class,
             RejectedException.class,
             QueryException.class,
+            ReportException.class,
             IllegalArgumentException.class);
 
     @Option(

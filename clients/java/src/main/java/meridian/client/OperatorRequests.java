@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.protocol.Credential;
+import meridian.protocol.fix.Fix;
 import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
@@ -24,6 +25,7 @@ import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityEncoder;
@@ -32,6 +34,7 @@ import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetRetentionEncoder;
 import meridian.protocol.sbe.SetVersionEncoder;
+import meridian.protocol.sbe.SetSenderCompIdEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -114,6 +117,30 @@ public abstract class OperatorRequests {
                 .firmBps((short) Math.max(-1, Math.min(Short.MAX_VALUE, firmBps)))
                 .ordersOnly(flag(ordersOnly))
                 .putCredential(checked(credential), 0, Credential.LENGTH));
+    }
+
+    /**
+     * Opens the session of one FIX engine.
+     *
+     * @param firmId any Clearing session of the firm whose reports it is to get, or 0 for a new firm
+     * @param senderCompId the only one that may log on; if it is empty, the first Logon decides
+     */
+    public CompletableFuture<Response.Done> openClearingSession(
+            int sessionId, int firmId, String senderCompId, byte[] credential) {
+        return call(buffer -> new OpenClearingSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .firmId(firmId)
+                .senderCompId(Fix.checkCompId(senderCompId))
+                .putCredential(checked(credential), 0, Credential.LENGTH));
+    }
+
+    /** It holds from the session's next Logon. */
+    public CompletableFuture<Response.Done> setSenderCompId(int sessionId, String senderCompId) {
+        return call(buffer -> new SetSenderCompIdEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .senderCompId(Fix.checkCompId(senderCompId)));
     }
 
     /** Disabling cancels the session's orders and ends its connections. An operator cannot name her own. */

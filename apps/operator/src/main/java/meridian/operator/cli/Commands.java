@@ -27,6 +27,7 @@ import meridian.operator.cli.trading.OrderCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
 import meridian.operator.cli.venue.ClusterVersionCommand;
+import meridian.operator.cli.venue.ClearingCommands;
 import meridian.operator.cli.venue.DisableSessionCommand;
 import meridian.operator.cli.venue.IndexFeedCommand;
 import meridian.operator.cli.venue.ListingCommands;
@@ -60,6 +61,9 @@ public final class Commands {
                             ListingCommands.ListInstrument.class,
                             AccountCommands.OpenAccount.class,
                             AccountCommands.OpenSession.class,
+                            ClearingCommands.OpenSession.class,
+                            ClearingCommands.SetSenderCompId.class,
+                            ClearingCommands.Reports.class,
                             AccountCommands.ChangePassword.class,
                             DisableSessionCommand.class,
                             MoneyCommands.Deposit.class,

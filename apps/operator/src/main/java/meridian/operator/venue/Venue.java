@@ -12,6 +12,7 @@ import meridian.client.OperatorClient;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
+import meridian.client.dropcopy.ReportClient;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.query.QueryClient;
@@ -66,6 +67,18 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
                 QueryClient client = new QueryClient(
                         network, Clock.SYSTEM, cluster.addresses(NodeRole.RISK), sessionId, password())) {
             return question.apply(client);
+        }
+    }
+
+    /** For a Clearing session. */
+    public void reports(Consumer<ReportClient> reader) {
+        if (cluster.addresses(NodeRole.DROPCOPY).isEmpty()) {
+            throw new OperatorException("the cluster file has no front end for clearing");
+        }
+        try (Network network = newNetwork();
+                ReportClient client = new ReportClient(
+                        network, Clock.SYSTEM, cluster.addresses(NodeRole.DROPCOPY), sessionId, password())) {
+            reader.accept(client);
         }
     }
 

@@ -48,6 +48,14 @@ public final class Fix {
 
     private Fix() {}
 
+    /** Returns a SenderCompID that a session may be given, and throws for any other. An empty one stands for none. */
+    public static String checkCompId(String name) {
+        if (!name.matches("[ -~]{0,64}")) {
+            throw new IllegalArgumentException("a SenderCompID is at most 64 characters of printable ASCII");
+        }
+        return name;
+    }
+
     static int checksum(byte[] bytes, int from, int to) {
         int sum = 0;
         for (int index = from; index < to; index++) {

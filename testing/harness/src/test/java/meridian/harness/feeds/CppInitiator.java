@@ -13,9 +13,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** QuickFIX for C++, in a process of its own. */
 final class CppInitiator implements StockEngine {
@@ -76,9 +76,31 @@ final class CppInitiator implements StockEngine {
 
     @Override
     public Collection<String> execIds() {
-        return lines.stream()
-                .filter(line -> !Set.of(LOGON, REFUSED, REFUSING).contains(line))
-                .toList();
+        return valuesOf("execId ").toList();
+    }
+
+    @Override
+    public Collection<Long> reportNumbers() {
+        return valuesOf("report ").map(Long::valueOf).toList();
+    }
+
+    @Override
+    public Collection<String> texts() {
+        return valuesOf("text ").toList();
+    }
+
+    private Stream<String> valuesOf(String prefix) {
+        return lines.stream().filter(line -> line.startsWith(prefix)).map(line -> line.substring(prefix.length()));
+    }
+
+    @Override
+    public void setExpected(int msgSeqNum) {
+        commands.println("expect " + msgSeqNum);
+    }
+
+    @Override
+    public void fetch(long first, long last) {
+        commands.println("fetch " + first + " " + last);
     }
 
     @Override

@@ -7,18 +7,25 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import meridian.client.dropcopy.DropCopyClient;
+import meridian.client.dropcopy.DropCopyListener;
 import meridian.dropcopy.DropCopy;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.FixReader;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -31,10 +38,15 @@ abstract class DropCopyScene {
     /** The last MsgSeqNum before a reset. */
     static final long LAST = 2_147_483_520;
 
+    static final String NOT_REACHED = "cannot resume: you expect a number that this session has not reached. Set it to"
+            + " the one after the last that you have had from this session, which is at most 3";
+
     final ScriptedVenue venue = new ScriptedVenue(2);
     List<InetSocketAddress> frontEnds;
     long firmsClockErrorNanos;
     long firmsLastNumber;
+    String firmsName = "FIRM";
+    int firmsFrontEnd;
 
     @BeforeEach
     void twoFirmsHaveTwoFillsEach() {
@@ -63,17 +75,61 @@ abstract class DropCopyScene {
         }
     }
 
+    List<String> newsOfAClientWith(String password) {
+        return newsOfAClientWith(password, 1);
+    }
+
+    List<String> newsOfAClientWith(String password, long next) {
+        List<String> news = new ArrayList<>();
+        venue.clients.add(
+                new DropCopyClient(venue, venue, frontEnds, FIRM, firmsName, password, next, new DropCopyListener() {
+                    @Override
+                    public void onFill(long number, DirectBuffer fill, int offset, int length) {
+                        news.add("a fill");
+                    }
+
+                    @Override
+                    public void onFailed(String reason) {
+                        news.add(reason);
+                    }
+                }));
+        venue.run(4_000);
+        return news;
+    }
+
+    List<DirectBuffer> fillsOf(int firm) {
+        List<DirectBuffer> fills = new ArrayList<>();
+        for (ScriptedVenue.Output output : venue.stream(Channel.CLEARING, firm)) {
+            DirectBuffer message = output.message();
+            if (Envelope.templateId(message, 0) == ClearingFillDecoder.TEMPLATE_ID) {
+                UnsafeBuffer fill = new UnsafeBuffer(message.byteArray().clone());
+                long timeNanos = Envelope.timeNanos(message, 0);
+                new ClearingFillEncoder()
+                        .wrap(fill, Envelope.HEADER_BYTES)
+                        .time(timeNanos - timeNanos % 1_000_000)
+                        .sinceLastReport(0);
+                fills.add(fill);
+            }
+        }
+        return fills;
+    }
+
     /** Speaks FIX by hand, and notes each message as its number, its type and what tells it apart. */
     final class Firm implements LinkHandler {
         final List<String> heard = new ArrayList<>();
+        final List<Long> reportNumbers = new ArrayList<>();
         private final FixReader reader = new FixReader(this::note);
-        private final FixWriter writer = new FixWriter("FIRM", Fix.VENUE);
-        final Link link = venue.connect(frontEnds.get(0), Wire.RAW, this);
+        private final FixWriter writer = new FixWriter(firmsName, Fix.VENUE);
+        final Link link = venue.connect(frontEnds.get(firmsFrontEnd), Wire.RAW, this);
         private long number = firmsLastNumber;
         long sendingNanos;
 
-        Firm(int sessionId, String password, Consumer<FixWriter> extra) {
+        Firm() {
             venue.runUntil("the connection", link::isOpen);
+        }
+
+        Firm(int sessionId, String password, Consumer<FixWriter> extra) {
+            this();
             send(
                     Fix.LOGON,
                     body -> extra.accept(body.integer(Tag.ENCRYPT_METHOD, 0)
@@ -146,6 +202,9 @@ abstract class DropCopyScene {
                 line += message.has(tag) ? " " + message.text(tag) : "";
             }
             heard.add(line);
+            if (message.has(Tag.SECONDARY_ORDER_ID)) {
+                reportNumbers.add(message.integer(Tag.SECONDARY_ORDER_ID));
+            }
         }
 
         @Override

@@ -10,18 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import meridian.client.dropcopy.DropCopyClient;
-import meridian.client.dropcopy.DropCopyListener;
+import meridian.client.dropcopy.ReportClient;
 import meridian.protocol.Channel;
-import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
-import meridian.protocol.sbe.ClearingFillDecoder;
-import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest extends DropCopyScene {
     @Test
@@ -208,11 +203,11 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    void anotherConnectionsSessionMessagesAreGapFills() {
+    void aLogonEndsTheConnectionBeforeIt() {
         Firm primary = new Firm(FIRM, PASSWORD, logon -> {});
         primary.expect("3 A");
         new Firm(FIRM, PASSWORD, logon -> {}).expect("4 A");
-        primary.expect("4 4 5");
+        primary.expect("0 3 the session has logged on through another connection", "closed");
     }
 
     @Test
@@ -253,19 +248,17 @@ class DropCopyTest extends DropCopyScene {
     @Test
     void aRejectedReportComesAgainUnderANewNumberButNotForEver() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
-        Firm standby = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("3 A", "4 4 5");
+        firm.expect("3 A");
         venue.trade(10, 11, 1, MID, 1);
-        firm.expect("5 8 3-1");
+        firm.expect("4 8 3-1");
 
+        firm.reject(4, Fix.BAD_SENDING_TIME);
+        firm.expect("5 8 repeat 3-1");
         firm.reject(5, Fix.BAD_SENDING_TIME);
         firm.expect("6 8 repeat 3-1");
-        firm.reject(6, Fix.BAD_SENDING_TIME);
-        firm.expect("7 8 repeat 3-1");
-        firm.reject(7, 99);
+        firm.reject(6, 99);
         venue.run(100);
         firm.expect();
-        standby.expect("4 A", "5 8 3-1", "6 4 7", "7 4 8");
         assertThat(venue.frontEnds.get(0).admin.status()).containsEntry("reports_rejected", 3L);
     }
 
@@ -283,7 +276,7 @@ class DropCopyTest extends DropCopyScene {
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 8))
                 .expect("9 A", "8 8 again repeat 1-1", "9 4 again 10");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
-                .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2");
+                .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2", "8 8 again repeat 1-1");
     }
 
     @Test
@@ -301,7 +294,7 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    void butAResendInPartsBringsNoRepeatOfWhatItHasBrought() {
+    void aResendInPartsBringsTheSameRepeatAsAnyOther() {
         Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
         earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
         earlier.reject(2, Fix.BAD_SENDING_TIME);
@@ -314,7 +307,7 @@ class DropCopyTest extends DropCopyScene {
         firm.resend(2, 3);
         firm.expect("2 8 again 2-2", "3 4 again 4");
         firm.resend(4, 4);
-        firm.expect("4 4 again 5");
+        firm.expect("4 8 again repeat 2-2");
     }
 
     @Test
@@ -344,7 +337,7 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    void aRepeatOfWhatIsNoLongerRetainedNamesTheNumberToGoOnFrom() {
+    void aRepeatOfWhatIsNoLongerRetainedIsAGapFill() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.reject(1, 99);
@@ -354,7 +347,7 @@ class DropCopyTest extends DropCopyScene {
         venue.restartFrontEnds();
 
         Firm back = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 4));
-        back.expect("6 A", "0 3 messages before 5 are no longer retained", "closed");
+        back.expect("6 A", "4 4 again 5", "5 8 again 3-1", "6 4 again 7");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 5))
                 .expectOnlyReports("5 8 again 3-1");
     }
@@ -412,18 +405,6 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(value = "F3: engines send a Reject only once", withExceptions = AssertionError.class)
-    void aRejectThatIsLostWithItsFrontEndStillCounts() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2));
-        venue.runUntil("the report", () -> firm.heard.contains("2 8 again 2-2"));
-        firm.reject(2, Fix.BAD_SENDING_TIME);
-        venue.restartFrontEnds();
-
-        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 4))
-                .expectOnlyReports("4 8 again repeat 2-2");
-    }
-
-    @Test
     void aBusinessRejectThatIsLostWithItsFrontEndCountsOnce() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
         firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
@@ -434,7 +415,7 @@ class DropCopyTest extends DropCopyScene {
 
         firmsLastNumber = 3;
         firm = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("5 A", "6 2 1 3");
+        firm.expect("5 A", "6 2 3 3");
         firm.rejectAgain(2, 2);
         firm.rejectAgain(3, 1);
         firm.expectOnlyReports("7 8 repeat 1-1");
@@ -443,7 +424,7 @@ class DropCopyTest extends DropCopyScene {
 
         firmsLastNumber = 5;
         firm = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("8 A", "9 2 1 5");
+        firm.expect("8 A", "9 2 5 5");
         firm.rejectAgain(2, 2);
         firm.rejectAgain(3, 1);
         firm.rejectAgain(5, 7);
@@ -472,7 +453,7 @@ class DropCopyTest extends DropCopyScene {
         firm.rejectAgain(2, 1);
         firm.rejectAgain(3, 2);
 
-        firm.expectOnlyReports("5 8 repeat 2-2");
+        firm.expectOnlyReports("6 8 repeat 2-2");
     }
 
     @Test
@@ -524,7 +505,7 @@ class DropCopyTest extends DropCopyScene {
     void aLogonThatExpectsMoreThanThereIsNeverClimbsThere() {
         for (int attempt = 0; attempt < 5; attempt++) {
             new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 5))
-                    .expect("0 3 the session has not reached NextExpectedMsgSeqNum", "closed");
+                    .expect("0 5 " + NOT_REACHED, "closed");
         }
     }
 
@@ -592,8 +573,10 @@ class DropCopyTest extends DropCopyScene {
 
     @Test
     void oneFirmCannotTakeAllTheConnections() {
-        for (int number = 3; number < 3 + 8; number++) {
-            new Firm(FIRM, PASSWORD, logon -> {}).expect(number + " A");
+        for (int count = 0; count < 8; count++) {
+            ReportClient recovery = new ReportClient(venue, venue, frontEnds.subList(0, 1), FIRM, PASSWORD);
+            venue.clients.add(recovery);
+            venue.runUntil("the Logon", recovery::connected);
         }
 
         new Firm(FIRM, PASSWORD, logon -> {}).expect("0 3 this session has 8 connections here already", "closed");
@@ -634,7 +617,7 @@ class DropCopyTest extends DropCopyScene {
 
     @Test
     void theLibraryGivesUpWhenTheVenuesNumbersAreBehindItsOwn() {
-        assertThat(newsOfAClientWith(PASSWORD, 10)).containsExactly("the session has reached only number 3, not 10");
+        assertThat(newsOfAClientWith(PASSWORD, 10)).containsExactly(NOT_REACHED);
     }
 
     @Test
@@ -652,48 +635,10 @@ class DropCopyTest extends DropCopyScene {
         assertThat(client[0].nextNumber()).isEqualTo(2);
     }
 
-    private List<String> newsOfAClientWith(String password) {
-        return newsOfAClientWith(password, 1);
-    }
-
-    private List<String> newsOfAClientWith(String password, long next) {
-        List<String> news = new ArrayList<>();
-        venue.clients.add(new DropCopyClient(venue, venue, frontEnds, FIRM, password, next, new DropCopyListener() {
-            @Override
-            public void onFill(long number, DirectBuffer fill, int offset, int length) {
-                news.add("a fill");
-            }
-
-            @Override
-            public void onFailed(String reason) {
-                news.add(reason);
-            }
-        }));
-        venue.run(4_000);
-        return news;
-    }
-
     private void tradeFor(int steps) {
         for (int step = 0; step < steps; step++) {
             venue.churn(5, 2);
             venue.run(1);
         }
-    }
-
-    private List<DirectBuffer> fillsOf(int firm) {
-        List<DirectBuffer> fills = new ArrayList<>();
-        for (ScriptedVenue.Output output : venue.stream(Channel.CLEARING, firm)) {
-            DirectBuffer message = output.message();
-            if (Envelope.templateId(message, 0) == ClearingFillDecoder.TEMPLATE_ID) {
-                UnsafeBuffer fill = new UnsafeBuffer(message.byteArray().clone());
-                long timeNanos = Envelope.timeNanos(message, 0);
-                new ClearingFillEncoder()
-                        .wrap(fill, Envelope.HEADER_BYTES)
-                        .time(timeNanos - timeNanos % 1_000_000)
-                        .sinceLastReport(0);
-                fills.add(fill);
-            }
-        }
-        return fills;
     }
 }

@@ -91,11 +91,11 @@ class ReturningFirmTest extends DropCopyScene {
     }
 
     @Test
-    void anotherConnectionsSessionMessagesAreGapFills() {
+    void aLogonEndsTheConnectionBeforeIt() {
         Firm primary = new Firm(FIRM, PASSWORD, logon -> {});
         primary.expect("3 A", "4 2 1 40");
         new Firm(FIRM, PASSWORD, logon -> {}).expect("5 A", "6 2 1 40");
-        primary.expect("5 4 6", "6 4 7");
+        primary.expect("0 3 the session has logged on through another connection", "closed");
     }
 
     @Test
@@ -137,19 +137,17 @@ class ReturningFirmTest extends DropCopyScene {
     @Test
     void aRejectedReportComesAgainUnderANewNumberButNotForEver() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
-        Firm standby = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("3 A", "4 4 5", "5 2 1 40", "6 4 7");
+        firm.expect("3 A", "4 2 1 40");
         venue.trade(10, 11, 1, MID, 1);
-        firm.expect("7 8 3-1");
+        firm.expect("5 8 3-1");
 
-        firm.reject(7, Fix.BAD_SENDING_TIME);
-        firm.expect("8 8 repeat 3-1");
-        firm.reject(8, Fix.BAD_SENDING_TIME);
-        firm.expect("9 8 repeat 3-1");
-        firm.reject(9, 99);
+        firm.reject(5, Fix.BAD_SENDING_TIME);
+        firm.expect("6 8 repeat 3-1");
+        firm.reject(6, Fix.BAD_SENDING_TIME);
+        firm.expect("7 8 repeat 3-1");
+        firm.reject(7, 99);
         venue.run(100);
         firm.expect();
-        standby.expect("4 A", "5 4 6", "6 2 1 40", "7 8 3-1", "8 4 9", "9 4 10");
         assertThat(venue.frontEnds.get(0).admin.status()).containsEntry("reports_rejected", 3L);
     }
 
@@ -167,7 +165,7 @@ class ReturningFirmTest extends DropCopyScene {
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 9))
                 .expect("10 A", "9 8 again repeat 1-1", "10 4 again 11", "11 2 1 40");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
-                .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2");
+                .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2", "9 8 again repeat 1-1");
     }
 
     @Test
@@ -185,7 +183,7 @@ class ReturningFirmTest extends DropCopyScene {
     }
 
     @Test
-    void butAResendInPartsBringsNoRepeatOfWhatItHasBrought() {
+    void aResendInPartsBringsTheSameRepeatAsAnyOther() {
         Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
         earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4", "4 2 1 40");
         earlier.reject(2, Fix.BAD_SENDING_TIME);
@@ -198,7 +196,7 @@ class ReturningFirmTest extends DropCopyScene {
         firm.resend(2, 3);
         firm.expect("2 8 again 2-2", "3 4 again 4");
         firm.resend(5, 5);
-        firm.expect("5 4 again 6");
+        firm.expect("5 8 again repeat 2-2");
     }
 
     @Test
@@ -228,7 +226,7 @@ class ReturningFirmTest extends DropCopyScene {
     }
 
     @Test
-    void aRepeatOfWhatIsNoLongerRetainedNamesTheNumberToGoOnFrom() {
+    void aRepeatOfWhatIsNoLongerRetainedIsAGapFill() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A", "4 2 1 40");
         firm.reject(1, 99);
@@ -238,7 +236,7 @@ class ReturningFirmTest extends DropCopyScene {
         venue.restartFrontEnds();
 
         Firm back = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 5));
-        back.expect("7 A", "0 3 messages before 6 are no longer retained", "closed");
+        back.expect("7 A", "5 4 again 6", "6 8 again 3-1", "7 4 again 8");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 6))
                 .expectOnlyReports("6 8 again 3-1");
     }
@@ -333,7 +331,7 @@ class ReturningFirmTest extends DropCopyScene {
     void aLogonThatExpectsMoreThanThereIsNeverClimbsThere() {
         for (int attempt = 0; attempt < 5; attempt++) {
             new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 5))
-                    .expect("0 3 the session has not reached NextExpectedMsgSeqNum", "closed");
+                    .expect("0 5 " + NOT_REACHED, "closed");
         }
     }
 
@@ -378,15 +376,5 @@ class ReturningFirmTest extends DropCopyScene {
 
         firm.expect("closed");
         new Firm(FIRM, PASSWORD, logon -> {}).expect("0 3 the session is disabled", "closed");
-    }
-
-    @Test
-    void oneFirmCannotTakeAllTheConnections() {
-        for (int number = 3; number < 3 + 2 * 8; number += 2) {
-            new Firm(FIRM, PASSWORD, logon -> {}).expect(number + " A", number + 1 + " 2 1 40");
-        }
-
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("0 3 this session has 8 connections here already", "closed");
-        new Firm(OTHER_FIRM, PASSWORD, logon -> {}).expect("3 A", "4 2 1 40");
     }
 }

@@ -32,6 +32,8 @@ import meridian.protocol.Credential;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
+import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
+import meridian.protocol.sbe.ClearingResumeEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.Flag;
@@ -43,12 +45,16 @@ import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RiskAliveEncoder;
+import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetSenderCompIdEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
 import meridian.replica.RoleFactory;
 import meridian.replica.output.AccessWarnings;
@@ -177,6 +183,41 @@ final class ScriptedVenue implements Clock, Network {
                         .putCredential(credential, 0, credential.length));
     }
 
+    void openClearingSession(int id, int firmId, String senderCompId) {
+        request(
+                OPERATOR,
+                blank(new OpenClearingSessionEncoder())
+                        .sessionId(id)
+                        .firmId(firmId)
+                        .senderCompId(senderCompId)
+                        .putCredential(Credential.of(PASSWORD), 0, Credential.LENGTH));
+    }
+
+    void setSenderCompId(int sessionId, String senderCompId) {
+        request(
+                OPERATOR,
+                blank(new SetSenderCompIdEncoder()).sessionId(sessionId).senderCompId(senderCompId));
+    }
+
+    /** As heartbeats would, for a session that has never logged on. */
+    void reserveNumbers(int sessionId, int count) {
+        for (int token = 1; token <= count; token++) {
+            submit(
+                    RecordKind.SERVICE,
+                    1,
+                    blank(new ReserveClearingNumberEncoder())
+                            .sessionId(sessionId)
+                            .token(token));
+        }
+    }
+
+    void startTimeline(long id) {
+        submit(
+                RecordKind.SERVICE,
+                0,
+                blank(new TimelineStartedEncoder()).timelineId(id).cause(TimelineCause.ColdStart));
+    }
+
     void changePassword(int sessionId, String password) {
         request(
                 OPERATOR,
@@ -281,7 +322,8 @@ final class ScriptedVenue implements Clock, Network {
         } else if (kind == RecordKind.SERVICE) {
             accessWarnings.beforeService(core.sequence() + 1, timeNanos, writerId);
         }
-        core.onRecord(core.sequence() + 1, timeNanos, kind, writerId, payload, offset, length);
+        DirectBuffer record = shifted(copy(payload, offset, length), -earlierClearingMessages);
+        core.onRecord(core.sequence() + 1, timeNanos, kind, writerId, record, 0, length);
     }
 
     void run(int steps) {
@@ -371,9 +413,31 @@ final class ScriptedVenue implements Clock, Network {
     }
 
     private void record(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        Output output = new Output(channel, key, earlierMessages(channel) + number, copy(message, offset, length));
+        Output output = new Output(
+                channel,
+                key,
+                earlierMessages(channel) + number,
+                shifted(copy(message, offset, length), earlierClearingMessages));
         outputs.add(output);
         stream(channel, key).add(output);
+    }
+
+    /** The core knows nothing of the earlier messages, so each field that names a number of the stream is moved on its way. */
+    private static DirectBuffer shifted(DirectBuffer message, long by) {
+        List<Integer> fields = switch (message.capacity() == 0 ? 0 : Envelope.templateId(message, 0)) {
+            case ReserveClearingNumberEncoder.TEMPLATE_ID ->
+                List.of(ReserveClearingNumberEncoder.logonEncodingOffset());
+            case ClearingResumeEncoder.TEMPLATE_ID ->
+                List.of(ClearingResumeEncoder.logonEncodingOffset(), ClearingResumeEncoder.expectedEncodingOffset());
+            case ClearingLogonAnsweredEncoder.TEMPLATE_ID ->
+                List.of(ClearingLogonAnsweredEncoder.resumeLimitEncodingOffset());
+            default -> List.of();
+        };
+        for (int field : fields) {
+            long number = message.getLong(Envelope.HEADER_BYTES + field);
+            new UnsafeBuffer(message).putLong(Envelope.HEADER_BYTES + field, number == 0 ? 0 : number + by);
+        }
+        return message;
     }
 
     static DirectBuffer copy(DirectBuffer message, int offset, int length) {

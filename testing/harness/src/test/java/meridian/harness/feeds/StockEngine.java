@@ -7,7 +7,18 @@ interface StockEngine extends AutoCloseable {
     /** Of the reports that have reached the firm's application. */
     Collection<String> execIds();
 
+    Collection<Long> reportNumbers();
+
+    /** The Text of each Logout and TradeCaptureReportRequestAck that has reached it. */
+    Collection<String> texts();
+
     int logons();
+
+    /** As its operator would, by hand. */
+    void setExpected(int msgSeqNum);
+
+    /** For an engine whose session is for recovery. */
+    void fetch(long first, long last);
 
     void usePassword(String password);
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Unchanged FIX engines get every report once. They keep real time, so here the venue is stepped in real time too. */
@@ -49,6 +50,7 @@ class StockEnginesTest {
     private final List<String> execIds = new ArrayList<>();
     private List<InetSocketAddress> frontEnds;
     private StockEngine firm;
+    private String timeline = "";
     private long realMinusSteppedNanos;
 
     @BeforeEach
@@ -183,6 +185,67 @@ class StockEnginesTest {
         whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem(engine);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void afterAColdStartThatLostNothing(Engine engine) throws Exception {
+        start(engine);
+        trade(5);
+        awaitEveryReportOnce();
+
+        venue.frontEnds.forEach(ScriptedFrontEnd::stop);
+        startTimeline();
+        trade(5);
+        venue.frontEnds.forEach(ScriptedFrontEnd::start);
+
+        awaitEveryReportOnce();
+        assertThat(firm.logons()).isEqualTo(2);
+    }
+
+    /** U13. The first Logon is answered with number 27. */
+    @ParameterizedTest
+    @CsvSource({"JAVA, 7", "JAVA, 27", "JAVA, 28", "JAVA, 9000", "CPP, 7", "CPP, 27", "CPP, 28", "CPP, 9000"})
+    void afterLostHistoryOnlyOnceItHasBeenToldAndPutRight(Engine engine, int expected) throws Exception {
+        trade(5);
+        startTimeline();
+        trade(20);
+        firm = engine.start(directory, frontEnds, expected, settings);
+        keepRealTime();
+
+        runUntil(() -> !firm.texts().isEmpty() || !firm.execIds().isEmpty());
+        assertThat(firm.execIds()).isEmpty();
+        assertThat(firm.texts()).first().asString().contains("lost history", "through number 5", "expect MsgSeqNum 6");
+
+        runFor(200);
+        firm.setExpected(1);
+        awaitEveryReportOnce();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whenItFetchesThemByTheirNumbers(Engine engine) throws Exception {
+        trade(1_000);
+        settings.putAll(Map.of("TargetCompID", "MERIDIAN-RECOVERY", "ResetOnLogon", "Y"));
+        start(engine);
+        runUntil(() -> firm.logons() == 1);
+        firm.fetch(1_000, 1_001);
+        firm.fetch(1, 600);
+        runUntil(() -> firm.texts().size() == 2);
+        venue.restartFrontEnds();
+        keepRealTime();
+        runUntil(() -> firm.logons() == 2);
+        firm.fetch(601, 1_000);
+        runUntil(() -> firm.texts().size() == 3);
+
+        assertThat(firm.texts()).containsExactly("the firm's highest report number is 1000", "1000", "1000");
+        assertThat(firm.execIds()).containsExactlyElementsOf(execIds);
+    }
+
+    private void startTimeline() {
+        venue.startTimeline(0xABCDE);
+        timeline = "-00000ABCDE";
+        venue.run(10);
+    }
+
     private void start(Engine engine) throws Exception {
         int expected = (int) venue.earlierClearingMessages + 1;
         firm = engine.start(directory, frontEnds, expected, settings);
@@ -196,7 +259,7 @@ class StockEnginesTest {
     private void trade(int times) {
         for (int count = 0; count < times; count++) {
             venue.trade(10, 11, 1, MID, 1);
-            execIds.add(execIds.size() + 1 + "-1");
+            execIds.add(execIds.size() + 1 + "-1" + timeline);
         }
     }
 

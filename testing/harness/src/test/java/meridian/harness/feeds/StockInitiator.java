@@ -1,6 +1,7 @@
 package meridian.harness.feeds;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.List;
@@ -23,16 +24,27 @@ import quickfix.ThreadedSocketInitiator;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.ExecID;
 import quickfix.field.Password;
+import quickfix.field.SecondaryOrderID;
+import quickfix.field.SecondaryTradeReportID;
+import quickfix.field.Text;
+import quickfix.field.TradeReportID;
+import quickfix.field.TradeRequestID;
+import quickfix.field.TradeRequestType;
 import quickfix.field.Username;
 import quickfix.fix44.Logon;
+import quickfix.fix44.Logout;
 import quickfix.fix44.Reject;
+import quickfix.fix44.TradeCaptureReportRequest;
+import quickfix.fix44.TradeCaptureReportRequestAck;
 
 /** QuickFIX/J as a clearing firm would set it up, with every check against the FIX 4.4 dictionary on. */
 final class StockInitiator extends ApplicationAdapter implements StockEngine {
     final Queue<String> execIds = new ConcurrentLinkedQueue<>();
     final Queue<String> rejects = new ConcurrentLinkedQueue<>();
 
-    private final SessionID id = new SessionID("FIX.4.4", "CLEARCO", "MERIDIAN");
+    private final SessionID id;
+    private final Queue<Long> reportNumbers = new ConcurrentLinkedQueue<>();
+    private final Queue<String> texts = new ConcurrentLinkedQueue<>();
     private final int sessionId;
     private final Initiator initiator;
     private final AtomicInteger logons = new AtomicInteger();
@@ -48,6 +60,7 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     StockInitiator(List<InetSocketAddress> replicas, int sessionId, int expected, Map<String, String> more)
             throws ConfigError, IOException {
         this.sessionId = sessionId;
+        id = new SessionID("FIX.4.4", "CLEARCO", more.getOrDefault("TargetCompID", "MERIDIAN"));
         SessionSettings settings = new SessionSettings();
         settings.setString(id, "ConnectionType", "initiator");
         settings.setString(id, "NonStopSession", "Y");
@@ -85,16 +98,56 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
 
     @Override
     public void fromApp(Message report, SessionID session) throws FieldNotFound, UnsupportedMessageType {
+        if (report instanceof TradeCaptureReportRequestAck) {
+            texts.add(report.getString(Text.FIELD));
+            return;
+        }
         if (refusing.getAndSet(false)) {
             refusals.incrementAndGet();
             throw new UnsupportedMessageType();
         }
+        reportNumbers.add(Long.valueOf(report.getString(SecondaryOrderID.FIELD)));
         execIds.add(report.getString(ExecID.FIELD));
         try {
             Thread.sleep(stallMillis.getAndSet(0));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    @Override
+    public void fromAdmin(Message message, SessionID session) throws FieldNotFound {
+        if (message instanceof Logout) {
+            texts.add(message.getString(Text.FIELD));
+        }
+    }
+
+    @Override
+    public Collection<Long> reportNumbers() {
+        return reportNumbers;
+    }
+
+    @Override
+    public Collection<String> texts() {
+        return texts;
+    }
+
+    @Override
+    public void setExpected(int msgSeqNum) {
+        try {
+            session().setNextTargetMsgSeqNum(msgSeqNum);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void fetch(long first, long last) {
+        var request = new TradeCaptureReportRequest(
+                new TradeRequestID("missing"), new TradeRequestType(TradeRequestType.ALL_TRADES));
+        request.set(new TradeReportID(Long.toString(first)));
+        request.set(new SecondaryTradeReportID(Long.toString(last)));
+        session().send(request);
     }
 
     @Override

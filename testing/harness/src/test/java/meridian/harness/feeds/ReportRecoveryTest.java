@@ -1,0 +1,153 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.MID;
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import meridian.client.dropcopy.ReportClient;
+import meridian.protocol.Channel;
+import meridian.protocol.ClearingStream;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.Tag;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+
+/** A firm can see that it lacks a report, and can fetch it. */
+class ReportRecoveryTest extends DropCopyScene {
+    private final Random random = new Random(3);
+
+    /** F3. */
+    @Test
+    void aRejectThatIsLostWithItsFrontEndLeavesAHoleThatTheFirmSeesAndFills() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        assertThat(firm.reportNumbers).containsExactly(1L, 2L);
+        firm.reject(2, Fix.BAD_SENDING_TIME);
+        venue.restartFrontEnds();
+        firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        firm.expect("4 A");
+
+        ReportClient recovery = recovery(FIRM);
+        assertThat(recovery.highestReportNumber()).isEqualTo(2);
+        assertThat(fetch(recovery, 2, 2)).isEqualTo(fillsOf(FIRM).subList(1, 2));
+
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("5 8 3-1");
+        assertThat(firm.reportNumbers).containsExactly(3L);
+    }
+
+    @Test
+    void anyRangeIsFoundAmongManySessionMessagesEvenByASessionThatIsNewer() {
+        tradeInBursts();
+        venue.openClearingSession(5, FIRM, "LATE");
+        venue.disableSession(FIRM, true);
+        List<DirectBuffer> fills = fillsOf(FIRM);
+        ReportClient recovery = recovery(5);
+
+        assertThat(fetch(recovery, 1, fills.size())).isEqualTo(fills);
+        for (int attempt = 0; attempt < 40; attempt++) {
+            int first = attempt == 0 ? fills.size() : 1 + random.nextInt(fills.size());
+            int last = Math.min(fills.size(), first + random.nextInt(3));
+            int replaysBefore = replays();
+            assertThat(fetch(recovery, first, last)).isEqualTo(fills.subList(first - 1, last));
+            assertThat(replays() - replaysBefore)
+                    .as("reads of a stream of 100,000")
+                    .isLessThan(25);
+        }
+    }
+
+    @Test
+    void aFetchGoesOnAtAnotherFrontEndWithNothingLostOrDoubled() {
+        tradeInBursts();
+        ReportClient recovery = recovery(FIRM);
+        List<DirectBuffer> fetched = new ArrayList<>();
+        recovery.highestReportNumber();
+        ScriptedFrontEnd first = venue.frontEndAt(recovery.replica());
+
+        long highest = recovery.fetchFrom(1, (number, report, offset, length) -> {
+            fetched.add(ScriptedVenue.copy(report, offset, length));
+            if (number == 100) {
+                venue.beforeNextStep.add(first::stop);
+            }
+        });
+
+        assertThat(recovery.replica()).isNotEqualTo(first.address());
+        assertThat(fetched).hasSize((int) highest).isEqualTo(fillsOf(FIRM));
+    }
+
+    @Test
+    void whatHasExpiredIsRefusedWithTheOldestNumberThatIsLeft() {
+        tradeInBursts();
+        List<ScriptedVenue.Output> stream = venue.stream(Channel.CLEARING, FIRM);
+        ReportClient recovery = recovery(FIRM);
+
+        for (int expired : new int[] {1, 7, 40_000, stream.size()}) {
+            venue.replicas.forEach(replica -> replica.oldestRetained = expired + 1L);
+            long gone = ClearingStream.reportNumber(stream.get(expired - 1).message(), 0);
+            for (long first : new long[] {1, gone}) {
+                assertThatThrownBy(() -> fetch(recovery, first, gone))
+                        .hasMessage("reports before " + (gone + 1) + " are no longer retained");
+            }
+            List<Long> left = new ArrayList<>();
+            recovery.fetchFrom(gone + 1, (number, report, offset, length) -> left.add(number));
+            assertThat(left).hasSize(fillsOf(FIRM).size() - (int) gone);
+        }
+    }
+
+    @Test
+    void aRangeBeyondTheHighestIsRefusedAndSoIsAnybodyButTheFirm() {
+        ReportClient recovery = recovery(FIRM);
+        assertThatThrownBy(() -> fetch(recovery, 2, 3)).hasMessage("the firm's highest report number is 2");
+        assertThat(fetch(recovery(OTHER_FIRM), 1, 2)).isEqualTo(fillsOf(OTHER_FIRM));
+        assertThatThrownBy(recovery(10)::highestReportNumber).hasMessage("wrong session or password");
+
+        venue.changePassword(FIRM, "another");
+
+        assertThatThrownBy(() -> fetch(recovery, 1, 2)).hasMessage("wrong session or password");
+    }
+
+    @Test
+    void theHighestNumberIsNeverFromAReplicaThatIsBehind() {
+        ReportClient recovery = recovery(FIRM);
+        assertThat(recovery.highestReportNumber()).isEqualTo(2);
+        venue.replicas.forEach(replica -> replica.frozen = true);
+        venue.trade(10, 11, 1, MID, 1);
+        long wakeAtNanos = venue.nanoTime() + 400_000_000;
+        venue.clients.add(nowNanos -> {
+            venue.replicas.forEach(replica -> replica.frozen = nowNanos < wakeAtNanos);
+            return 0;
+        });
+
+        assertThat(recovery.highestReportNumber()).isEqualTo(3);
+    }
+
+    private void tradeInBursts() {
+        for (int burst = 0; burst < 100; burst++) {
+            for (int count = random.nextInt(burst % 10 == 0 ? 1_500 : 5); count > 0; count--) {
+                venue.trade(10 + count % 2, 11 - count % 2, 1, MID, 1);
+            }
+            venue.reserveNumbers(FIRM, random.nextInt(2_000));
+        }
+    }
+
+    private int replays() {
+        return venue.replicas.stream().mapToInt(replica -> replica.replays).sum();
+    }
+
+    private ReportClient recovery(int sessionId) {
+        return new ReportClient(venue, venue, frontEnds, sessionId, PASSWORD);
+    }
+
+    private static List<DirectBuffer> fetch(ReportClient recovery, long first, long last) {
+        List<DirectBuffer> fetched = new ArrayList<>();
+        recovery.fetch(
+                first,
+                last,
+                (number, report, offset, length) -> fetched.add(ScriptedVenue.copy(report, offset, length)));
+        return fetched;
+    }
+}
