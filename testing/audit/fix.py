@@ -18,7 +18,7 @@ REJECT = "3"
 FILL_TAGS = {
     "sequence": "527", "orderId": "37", "orderRef": "11", "sessionId": "526", "accountId": "1", "instrumentId": "48",
     "side": "54", "liquidity": "851", "price": LAST_PRICE, "quantity": "32", "openQuantity": "151",
-    "filledQuantity": "14", "filledValue": "381", "fee": "12",
+    "filledQuantity": "14", "filledValue": "381", "fee": "12", "reportNumber": "198",
 }
 Report = namedtuple("Report", ["exec_id", "millis", *FILL_TAGS])
 
@@ -68,7 +68,8 @@ def is_report(tags):
 def read_report(tags):
     day = tags[TRANSACT_TIME]
     millis = round(datetime.fromisoformat(f"{day[:4]}-{day[4:6]}-{day[6:8]}T{day[9:]}+00:00").timestamp() * 1000)
-    return Report(tags[EXEC_ID], millis, *(int(tags[tag].replace(".", "")) for tag in FILL_TAGS.values()))
+    without_timeline = "-".join(tags[EXEC_ID].split("-")[:2])
+    return Report(without_timeline, millis, *(int(tags[tag].replace(".", "")) for tag in FILL_TAGS.values()))
 
 
 def report_of(fill):

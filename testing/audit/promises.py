@@ -133,9 +133,15 @@ def feeds_match_the_replay(evidence):
 
 
 def drop_copy_matches_the_replay(evidence):
-    truth = [output for (channel, _), stream in evidence.streams.items() if channel == "clearing" for output in stream]
+    sessions = {key for channel, key in evidence.streams if channel == "clearing"}
+    for session in sessions | {connection.session for connection in evidence.at("clearing")}:
+        yield from session_matches_the_replay(evidence, session)
+
+
+def session_matches_the_replay(evidence, session):
+    truth = evidence.streams.get(("clearing", session), [])
     reported = set()
-    for connection in evidence.at("clearing"):
+    for connection in (each for each in evidence.at("clearing") if each.session == session):
         expected = 0
         for _, tags in connection.received:
             if fix.ends_connection(tags):

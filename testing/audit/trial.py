@@ -14,6 +14,7 @@ from record import Recorder
 OPERATOR, CLEARING, IDLE, FIRST_TRADER = 1, 3, 100, 101
 USD, COIN = 1, 2
 SPOT, PERPETUAL = 1, 2
+STANDBY_CLEARING = 99
 TRADER_KIND, CLEARING_KIND = 1, 4
 FAULTS = {"compact": CompactFaults, "spread": Faults}
 RUSH_REQUESTS = 30_000
@@ -71,6 +72,7 @@ class Trial:
                    0, 10**14, REFERENCE_PRICE, 5000, 1, 2, 1000, 500, 50, 3600, 3_600_000, 250, 10**6, 10**9, 10**6,
                    0, b"", 0, 1)
         submit(wire.OpenSession, CLEARING, CLEARING_KIND, 0, 0, 0, 1, wire.credential(CLEARING), 0)
+        submit(wire.OpenClearingSession, STANDBY_CLEARING, CLEARING, b"AUDIT", wire.credential(STANDBY_CLEARING))
         for session in self.session_ids:
             submit(wire.OpenAccount, session, CLEARING, 10_000, 10_000)
             submit(wire.OpenSession, session, TRADER_KIND, session, session % 10 == 0, 0, 1, wire.credential(session), 0)
@@ -82,7 +84,7 @@ class Trial:
         """Clients that know only one front end each, and so log in as soon as it has restarted."""
         orders, feeds, clearing = ([node] for node in self.cluster.named("orders-1 feeds-1 clearing-1"))
         self.idle_session = Session(self.recorder, orders, IDLE)
-        self.readers += [Subscriber(self.recorder, feeds, IDLE, 0, ()), ClearingFirm(self.recorder, clearing, CLEARING)]
+        self.readers += [Subscriber(self.recorder, feeds, IDLE, 0, ()), ClearingFirm(self.recorder, clearing, STANDBY_CLEARING)]
 
     async def offer_load(self):
         """By the clock, whether or not the venue answers."""

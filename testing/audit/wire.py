@@ -58,6 +58,7 @@ ListInstrument = message(21, "ListInstrument", """clientOrderId instrumentId:h k
     referencePrice bandBps:h makerFeeBps:h takerFeeBps:h initialMarginBps:h maintenanceMarginBps:h liquidationFeeBps:h
     fundingIntervalSeconds:i indexTimeoutMillis:i indexStepBps:h tierQuantity maxOpenInterest impactNotional
     observedAt feeds:28s quorum:B allowFewerFeeds:B""")
+OpenClearingSession = message(36, "OpenClearingSession", "clientOrderId sessionId:i firmId:i senderCompId:64s credential:48s")
 OpenAccount = message(22, "OpenAccount", "clientOrderId accountId:i clearingSessionId:i maxOpenOrders:i maxIcebergs:i")
 OpenSession = message(23, "OpenSession", """clientOrderId sessionId:i kind:B accountId:i cancelOnDisconnect:B
     ordersPerSecond:i burst:i credential:48s firmBps:h""")

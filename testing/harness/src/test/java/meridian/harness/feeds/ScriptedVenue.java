@@ -216,6 +216,7 @@ final class ScriptedVenue implements Clock, Network {
                 RecordKind.SERVICE,
                 0,
                 blank(new TimelineStartedEncoder()).timelineId(id).cause(TimelineCause.ColdStart));
+        indexPrice(1, MID); // The old one has ended with its timeline.
     }
 
     void changePassword(int sessionId, String password) {
