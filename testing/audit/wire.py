@@ -95,6 +95,7 @@ FEED_MESSAGES = (InstrumentUpdate, BookOrderAdded, BookOrderReduced, BookTrade)
 ClearingFill = message(180, "ClearingFill", """sequence time executionId accountId sessionId orderId orderRef
     instrumentId side liquidity price quantity openQuantity filledQuantity filledValue fee sinceLastReport
     reportNumber""")
+ClearingBalanceChanged = message(186, "ClearingBalanceChanged", "sequence time accountId assetId cause amount balance", cause=CAUSE)
 ClearingNumberReserved = message(181, "ClearingNumberReserved", "sequence time token sinceLastReport reportNumber")
 ClearingLogonAnswered = message(182, "ClearingLogonAnswered", "sequence time token sinceLastReport reportNumber")
 

@@ -659,6 +659,9 @@
     <field name="sinceLastReport" id="17" type="int64" sinceVersion="2"/>
     <field name="reportNumber" id="18" type="int64" sinceVersion="3"/>
     <field name="timeline" id="19" type="int64" sinceVersion="3"/>
+    <field name="proceeds" id="20" type="int64" sinceVersion="3"/>
+    <field name="funding" id="21" type="int64" sinceVersion="3"/>
+    <field name="balance" id="22" type="int64" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="ClearingNumberReserved" id="181">
     <field name="sequence" id="1" type="int64"/>
@@ -679,6 +682,19 @@
     <field name="reportsKept" id="8" type="int64"/>
     <field name="accepted" id="9" type="Flag"/>
     <field name="senderCompId" id="10" type="CompId"/>
+  </sbe:message>
+  <sbe:message name="ClearingBalanceChanged" id="186" sinceVersion="3">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="assetId" id="4" type="int16"/>
+    <field name="cause" id="5" type="ChangeCause"/>
+    <field name="amount" id="6" type="int64"/>
+    <field name="balance" id="7" type="int64"/>
+    <field name="reference" id="8" type="int64"/>
+    <field name="sinceLastReport" id="9" type="int64"/>
+    <field name="reportNumber" id="10" type="int64"/>
+    <field name="timeline" id="11" type="int64"/>
   </sbe:message>
 
   <!-- Subscribing to market data: docs/market-data.md. -->

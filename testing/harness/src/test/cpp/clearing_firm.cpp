@@ -45,6 +45,12 @@ struct ClearingFirm : FIX::NullApplication {
       std::cout << "text " << report.getField(FIX::FIELD::Text) << std::endl;
       return;
     }
+    if (report.getHeader().getField(FIX::FIELD::MsgType) == FIX::MsgType_CollateralReport) {
+      std::cout << "change " << report.getField(FIX::FIELD::Text) << " " << report.getField(FIX::FIELD::Quantity) << " "
+                << report.getField(FIX::FIELD::Symbol) << std::endl;
+      std::cout << "report " << report.getField(FIX::FIELD::SecondaryOrderID) << std::endl;
+      return;
+    }
     if (refusing.exchange(false)) {
       std::cout << "refused" << std::endl;
       throw FIX::UnsupportedMessageType();

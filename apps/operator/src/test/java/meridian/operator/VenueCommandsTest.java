@@ -350,6 +350,15 @@ class VenueCommandsTest {
     }
 
     @Test
+    void aClearingFirmIsToldTheBalancesOfItsOwnAccountsAlone() {
+        openTrader(32);
+
+        assertThat(succeed("account 11 --session " + ExampleVenue.CLEARING)).contains("Account 11");
+        assertThat(refusal("account 32 --session " + ExampleVenue.CLEARING)).contains("NotPermitted");
+        assertThat(refusal("account 999 --session " + ExampleVenue.CLEARING)).contains("NotPermitted");
+    }
+
+    @Test
     void onlyAnOperatorIsToldASessionsKind() {
         assertThatThrownBy(() -> cluster.venue().as(ExampleVenue.BOB).query(client -> client.sessionKind(1)))
                 .hasMessageContaining("NotPermitted");

@@ -2,6 +2,7 @@ package meridian.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.ClearingNumberReservedDecoder;
@@ -35,6 +36,8 @@ public final class ClearingStream {
     private static int sinceLastReportOffset(DirectBuffer message, int offset) {
         return switch (Envelope.templateId(message, offset)) {
             case ClearingFillDecoder.TEMPLATE_ID -> ClearingFillDecoder.sinceLastReportEncodingOffset();
+            case ClearingBalanceChangedDecoder.TEMPLATE_ID ->
+                ClearingBalanceChangedDecoder.sinceLastReportEncodingOffset();
             default -> ClearingNumberReservedDecoder.sinceLastReportEncodingOffset();
         };
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import meridian.core.Core;
+import meridian.core.view.AssetView;
 import meridian.core.view.InstrumentView;
 import meridian.core.view.Listing;
 import meridian.delivery.Outlets;
@@ -59,6 +60,12 @@ public final class DropCopy implements RoleFactory {
                         id,
                         new Notation(
                                 listing.symbol(), listing.priceDecimals(), listing.quantityDecimals(), quoteDecimals));
+            }
+        }
+        for (int id = 1; id <= Core.MAX_ASSET_ID; id++) {
+            AssetView asset = core.asset(id);
+            if (asset != null) {
+                notations.put(Notations.keyOfAsset(id), new Notation(asset.symbol(), 0, 0, asset.decimals()));
             }
         }
         return notations;

@@ -18,8 +18,10 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
+import meridian.protocol.ClearingStream;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.RefusalReason;
 import org.agrona.DirectBuffer;
@@ -28,8 +30,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** A market data subscriber and a clearing firm, which must get every message of theirs once, in order and exactly. */
 final class Subscribers implements MarketDataListener, DropCopyListener {
     private static final int SEQUENCED_AT = Envelope.HEADER_BYTES + ClearingFillDecoder.timeEncodingOffset();
-    private static final int SINCE_LAST_REPORT =
-            Envelope.HEADER_BYTES + ClearingFillDecoder.sinceLastReportEncodingOffset();
 
     private final Oracle oracle;
     private final MarketDataClient marketData;
@@ -95,7 +95,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     private long nextReport() {
         List<byte[]> stream = oracle.output(Channel.CLEARING, Listings.CLEARING);
         for (int index = (int) lastReport; index < stream.size(); index++) {
-            if (Envelope.templateId(new UnsafeBuffer(stream.get(index)), 0) == ClearingFillDecoder.TEMPLATE_ID) {
+            if (ClearingStream.isReport(new UnsafeBuffer(stream.get(index)), 0)) {
                 return index + 1;
             }
         }
@@ -128,14 +128,25 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
 
     @Override
     public void onFill(long number, DirectBuffer fill, int offset, int length) {
+        onReport(number, Messages.copy(fill, offset, length), ClearingFillDecoder.sinceLastReportEncodingOffset());
+    }
+
+    @Override
+    public void onBalanceChanged(long number, DirectBuffer change, int offset, int length) {
+        onReport(
+                number,
+                Messages.copy(change, offset, length),
+                ClearingBalanceChangedDecoder.sinceLastReportEncodingOffset());
+    }
+
+    private void onReport(long number, byte[] reported, int sinceLastReportOffset) {
         oracle.demand(number == nextReport(), () -> "report " + number + " came in place of " + nextReport());
         lastReport = number;
         UnsafeBuffer expected = new UnsafeBuffer(oracle.output(Channel.CLEARING, Listings.CLEARING)
                 .get((int) number - 1)
                 .clone());
         expected.putLong(SEQUENCED_AT, MILLISECONDS.toNanos(NANOSECONDS.toMillis(expected.getLong(SEQUENCED_AT))));
-        expected.putLong(SINCE_LAST_REPORT, 0); // FIX does not carry it.
-        byte[] reported = Messages.copy(fill, offset, length);
+        expected.putLong(Envelope.HEADER_BYTES + sinceLastReportOffset, 0); // FIX does not carry it.
         oracle.demand(
                 Arrays.equals(reported, expected.byteArray()),
                 () -> "report " + number + " is not " + Messages.text(reported));

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Set;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
+import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.ClearingFillDecoder;
 import org.agrona.DirectBuffer;
 
 /**
@@ -101,7 +103,11 @@ public final class DropCopyClient extends FixInitiator {
     private void onReport(long number, boolean possibleDuplicate, DirectBuffer report) {
         listener.onReceived(replica(), number, possibleDuplicate, report, 0, report.capacity());
         if (number == next && hasLink()) {
-            listener.onFill(number, report, 0, report.capacity());
+            if (Envelope.templateId(report, 0) == ClearingFillDecoder.TEMPLATE_ID) {
+                listener.onFill(number, report, 0, report.capacity());
+            } else {
+                listener.onBalanceChanged(number, report, 0, report.capacity());
+            }
             withoutNext.clear();
             next++;
         }

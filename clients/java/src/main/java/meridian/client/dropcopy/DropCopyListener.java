@@ -16,7 +16,10 @@ public interface DropCopyListener extends ConnectionListener {
      */
     void onFill(long number, DirectBuffer fill, int offset, int length);
 
-    /** Every report as it came off the wire, even a repeat or one beyond a gap: for audit. */
+    /** Likewise for a CollateralReport, which comes as a {@code ClearingBalanceChanged}. */
+    default void onBalanceChanged(long number, DirectBuffer change, int offset, int length) {}
+
+    /** Every report, of either template, as it came off the wire, even a repeat or one beyond a gap: for audit. */
     default void onReceived(
             InetSocketAddress replica,
             long number,

@@ -7,7 +7,7 @@ import meridian.protocol.sbe.InstrumentReportEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A question, with no body, for how each listed instrument's numbers are written in FIX. */
+/** A question, with no body, for how each listed instrument's and asset's numbers are written in FIX. */
 public final class Notations {
     public static final int TOPIC = Question.FIRST_OWN_TOPIC;
 
@@ -19,10 +19,15 @@ public final class Notations {
 
     private Notations() {}
 
-    public static DirectBuffer encode(Map<Integer, Notation> byInstrument) {
-        UnsafeBuffer answer = new UnsafeBuffer(new byte[byInstrument.size() * ENTRY_BYTES]);
+    /** An instrument's key is its ID. An asset's notation has only a symbol, and its decimals as those of money. */
+    public static int keyOfAsset(int assetId) {
+        return -assetId;
+    }
+
+    public static DirectBuffer encode(Map<Integer, Notation> byKey) {
+        UnsafeBuffer answer = new UnsafeBuffer(new byte[byKey.size() * ENTRY_BYTES]);
         int at = 0;
-        for (Map.Entry<Integer, Notation> entry : byInstrument.entrySet()) {
+        for (Map.Entry<Integer, Notation> entry : byKey.entrySet()) {
             Notation notation = entry.getValue();
             answer.putInt(at, entry.getKey());
             answer.putByte(at + PRICE_DECIMALS, (byte) notation.priceDecimals());

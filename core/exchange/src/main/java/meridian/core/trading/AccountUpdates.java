@@ -4,18 +4,20 @@ import meridian.core.state.Account;
 import meridian.core.state.Listeners;
 import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.wire.ClearingReports;
 import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.ChangeCause;
 import org.agrona.collections.IntArrayList;
 
-/** Tells an account what has happened to it other than by its own orders. */
+/** Tells an account, and its clearing firm, what has happened to it other than by its own orders. */
 public final class AccountUpdates {
     static final long NO_REFERENCE = 0;
 
     private final State state;
     private final Listeners listeners;
     private final Responses responses;
+    private final ClearingReports clearing;
     private final Session session;
     private final IntArrayList assets = new IntArrayList();
     private final IntArrayList perpetuals = new IntArrayList();
@@ -24,6 +26,7 @@ public final class AccountUpdates {
         this.state = state;
         this.listeners = state.listeners;
         this.responses = output.responses();
+        this.clearing = output.clearing();
         this.session = new Session(state.sessions);
     }
 
@@ -33,6 +36,9 @@ public final class AccountUpdates {
         int main = listeners.mainSession(account);
         for (int id = main; id != 0; id = session.nextListener()) {
             responses.balanceChanged(session.moveTo(id), id != main, asset, cause, amount, balance, reference);
+        }
+        if (account.clearingSession() != 0) {
+            clearing.balanceChanged(account, asset, cause, amount, balance, reference);
         }
     }
 

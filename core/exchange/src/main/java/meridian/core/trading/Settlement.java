@@ -73,7 +73,7 @@ final class Settlement {
 
         output.responses().filled(ticket.session, order, execution, liquidity, amounts);
         if (ticket.account.clearingSession() != 0) {
-            output.clearing().filled(ticket.account.clearingSession(), order, execution, liquidity, amounts.fee);
+            output.clearing().filled(ticket.account.clearingSession(), order, execution, liquidity, amounts);
         }
         return amounts.balance;
     }

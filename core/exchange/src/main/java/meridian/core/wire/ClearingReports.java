@@ -1,12 +1,16 @@
 package meridian.core.wire;
 
+import meridian.core.state.Account;
 import meridian.core.state.ClearingSession;
 import meridian.core.state.Execution;
+import meridian.core.state.FillAmounts;
 import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Timelines;
 import meridian.core.state.Venue;
+import meridian.protocol.sbe.ChangeCause;
+import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
@@ -22,10 +26,11 @@ public final class ClearingReports {
     private final Timelines timelines;
     private final ClearingSession recipient;
     private final Outlet<ClearingFillEncoder> filled;
+    private final Outlet<ClearingBalanceChangedEncoder> balanceChanged;
     private final Outlet<ClearingNumberReservedEncoder> reserved;
     private final Outlet<ClearingLogonAnsweredEncoder> answered;
 
-    /** The number of the timeline that the fill's buffer names. */
+    /** The number of the timeline that the reports' buffers name. */
     private int namedTimeline;
 
     ClearingReports(State state, Outlets outlets) {
@@ -34,17 +39,16 @@ public final class ClearingReports {
         timelines = state.timelines;
         recipient = new ClearingSession(state.clearingSessions);
         filled = outlets.open(new ClearingFillEncoder()::wrapAndApplyHeader, ClearingFillEncoder.BLOCK_LENGTH);
+        balanceChanged = outlets.open(
+                new ClearingBalanceChangedEncoder()::wrapAndApplyHeader, ClearingBalanceChangedEncoder.BLOCK_LENGTH);
         reserved = outlets.open(
                 new ClearingNumberReservedEncoder()::wrapAndApplyHeader, ClearingNumberReservedEncoder.BLOCK_LENGTH);
         answered = outlets.open(
                 new ClearingLogonAnsweredEncoder()::wrapAndApplyHeader, ClearingLogonAnsweredEncoder.BLOCK_LENGTH);
     }
 
-    public void filled(int firm, Order order, Execution execution, Liquidity liquidity, long fee) {
-        if (namedTimeline != timelines.current()) {
-            namedTimeline = timelines.current();
-            filled.encoder.timeline(timelines.hasPredecessor() ? timelines.currentId() & TIMELINE_NAME_BITS : 0);
-        }
+    public void filled(int firm, Order order, Execution execution, Liquidity liquidity, FillAmounts amounts) {
+        nameTimeline();
         filled.int64(ClearingFillEncoder.sequenceEncodingOffset(), venue.sequence())
                 .int64(ClearingFillEncoder.timeEncodingOffset(), venue.nowNanos())
                 .int64(ClearingFillEncoder.executionIdEncodingOffset(), execution.id())
@@ -60,8 +64,30 @@ public final class ClearingReports {
                 .int64(ClearingFillEncoder.openQuantityEncodingOffset(), order.open())
                 .int64(ClearingFillEncoder.filledQuantityEncodingOffset(), order.filled())
                 .int64(ClearingFillEncoder.filledValueEncodingOffset(), order.filledValue())
-                .int64(ClearingFillEncoder.feeEncodingOffset(), fee);
+                .int64(ClearingFillEncoder.feeEncodingOffset(), amounts.fee)
+                .int64(ClearingFillEncoder.proceedsEncodingOffset(), amounts.proceeds)
+                .int64(ClearingFillEncoder.fundingEncodingOffset(), amounts.funding)
+                .int64(ClearingFillEncoder.balanceEncodingOffset(), amounts.balance);
         report(firm, filled, ClearingFillEncoder.sinceLastReportEncodingOffset());
+    }
+
+    public void balanceChanged(
+            Account account, int asset, ChangeCause cause, long amount, long balance, long reference) {
+        nameTimeline();
+        balanceChanged
+                .encoder
+                .sequence(venue.sequence())
+                .time(venue.nowNanos())
+                .accountId(account.id())
+                .assetId((short) asset)
+                .cause(cause)
+                .amount(amount)
+                .balance(balance)
+                .reference(reference);
+        report(
+                account.clearingSession(),
+                balanceChanged,
+                ClearingBalanceChangedEncoder.sinceLastReportEncodingOffset());
     }
 
     /** A negative token is for a report that is repeated. */
@@ -88,6 +114,15 @@ public final class ClearingReports {
                 .accepted(accepted ? Flag.Yes : Flag.No)
                 .putSenderCompId(session.senderCompId(), 0);
         answered.send(session.id(), logins.nextClearingNumber(session.id()));
+    }
+
+    private void nameTimeline() {
+        if (namedTimeline != timelines.current()) {
+            namedTimeline = timelines.current();
+            long name = timelines.hasPredecessor() ? timelines.currentId() & TIMELINE_NAME_BITS : 0;
+            filled.encoder.timeline(name);
+            balanceChanged.encoder.timeline(name);
+        }
     }
 
     /**

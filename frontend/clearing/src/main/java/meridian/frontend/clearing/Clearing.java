@@ -199,9 +199,9 @@ public final class Clearing extends FrontEnd {
         return lastToken;
     }
 
-    /** Null until a replica has been asked. A listing never changes, and is certified before any fill on it. */
-    Notation notation(int instrumentId) {
-        Notation notation = notations.get(instrumentId);
+    /** Null until a replica has been asked. A listing never changes, and is certified before any report on it. */
+    Notation notation(int key) {
+        Notation notation = notations.get(key);
         if (notation == null && !awaitsNotations) {
             awaitsNotations = true;
             replicas().ask(Notations.TOPIC, NO_BODY, (answer, offset, length) -> {

@@ -46,8 +46,11 @@ public final class ExecutionReport {
                 .decimal(Tag.COMMISSION, fill.fee(), notation.quoteDecimals())
                 .character(Tag.COMM_TYPE, ABSOLUTE)
                 .time(Tag.TRANSACT_TIME, fill.time());
-        if (fill.reportNumber() > 0) { // One that was stored under schema 2 has none.
-            report.integer(Tag.SECONDARY_ORDER_ID, fill.reportNumber());
+        if (fill.reportNumber() > 0) { // One that was stored under schema 2 has none of these.
+            report.integer(Tag.SECONDARY_ORDER_ID, fill.reportNumber())
+                    .decimal(Tag.ACCRUED_INTEREST_AMT, fill.funding(), notation.quoteDecimals())
+                    .decimal(Tag.NET_MONEY, fill.proceeds() - fill.funding() - fill.fee(), notation.quoteDecimals())
+                    .decimal(Tag.END_CASH, fill.balance(), notation.quoteDecimals());
         }
         switch (fill.liquidity()) {
             case Maker -> report.integer(Tag.LAST_LIQUIDITY_IND, ADDED_LIQUIDITY);
@@ -76,6 +79,16 @@ public final class ExecutionReport {
                 .filledValue(report.units(Tag.GROSS_TRADE_AMT))
                 .fee(report.units(Tag.COMMISSION))
                 .reportNumber(report.has(Tag.SECONDARY_ORDER_ID) ? report.integer(Tag.SECONDARY_ORDER_ID) : 0);
+        if (report.has(Tag.NET_MONEY)) {
+            long funding = report.units(Tag.ACCRUED_INTEREST_AMT);
+            fill.proceeds(report.units(Tag.NET_MONEY) + funding + report.units(Tag.COMMISSION))
+                    .funding(funding)
+                    .balance(report.units(Tag.END_CASH));
+        } else {
+            fill.proceeds(ClearingFillEncoder.proceedsNullValue())
+                    .funding(ClearingFillEncoder.fundingNullValue())
+                    .balance(ClearingFillEncoder.balanceNullValue());
+        }
     }
 
     /** By long division, because the value with all the average's decimals may not fit in 64 bits. */

@@ -25,6 +25,7 @@ public final class Fix {
     public static final char EXECUTION_REPORT = '8';
     public static final char LOGON = 'A';
     public static final char BUSINESS_REJECT = 'j';
+    public static final String COLLATERAL_REPORT = "BA";
     public static final String REPORT_REQUEST = "AD";
     public static final String REPORT_REQUEST_ACK = "AQ";
 

@@ -25,6 +25,7 @@ public final class Tag {
     public static final int SECURITY_ID = 48;
     public static final int SENDER_COMP_ID = 49;
     public static final int SENDING_TIME = 52;
+    public static final int QUANTITY = 53;
     public static final int SIDE = 54;
     public static final int SYMBOL = 55;
     public static final int TARGET_COMP_ID = 56;
@@ -35,15 +36,18 @@ public final class Tag {
     public static final int ENCRYPT_METHOD = 98;
     public static final int HEART_BT_INT = 108;
     public static final int TEST_REQ_ID = 112;
+    public static final int NET_MONEY = 118;
     public static final int ORIG_SENDING_TIME = 122;
     public static final int GAP_FILL_FLAG = 123;
     public static final int RESET_SEQ_NUM_FLAG = 141;
     public static final int EXEC_TYPE = 150;
     public static final int LEAVES_QTY = 151;
+    public static final int ACCRUED_INTEREST_AMT = 159;
     public static final int SECONDARY_ORDER_ID = 198;
     public static final int REF_TAG_ID = 371;
     public static final int REF_MSG_TYPE = 372;
     public static final int SESSION_REJECT_REASON = 373;
+    public static final int BUSINESS_REJECT_REASON = 380;
     public static final int GROSS_TRADE_AMT = 381;
     public static final int SECONDARY_CL_ORD_ID = 526;
     public static final int SECONDARY_EXEC_ID = 527;
@@ -54,9 +58,15 @@ public final class Tag {
     public static final int TRADE_REPORT_ID = 571;
     public static final int TRADE_REQUEST_RESULT = 749;
     public static final int TRADE_REQUEST_STATUS = 750;
+    public static final int NO_TRD_REG_TIMESTAMPS = 768;
+    public static final int TRD_REG_TIMESTAMP = 769;
+    public static final int TRD_REG_TIMESTAMP_TYPE = 770;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int SECONDARY_TRADE_REPORT_ID = 818;
     public static final int LAST_LIQUIDITY_IND = 851;
+    public static final int COLL_RPT_ID = 908;
+    public static final int COLL_STATUS = 910;
+    public static final int END_CASH = 922;
 
     private Tag() {}
 }

@@ -95,16 +95,21 @@ public final class Queries {
         return new Found(session, answer);
     }
 
+    private static boolean clears(Core core, SessionView session, AccountView account) {
+        return account != null && core.firmOf(session.id()).id() == account.clearingSessionId();
+    }
+
     /** Returns why not, or null. */
     private static RefusalReason report(Core core, SessionView session, Query query, Reports reports) {
         boolean operator = session.kind() == SessionKind.Operator;
         if (query.templateId() == AccountQueryDecoder.TEMPLATE_ID) {
             int accountId = query.subjectId() == 0 ? session.accountId() : (int) query.subjectId();
+            boolean mayKnow = operator || accountId == session.accountId();
+            AccountView account = mayKnow || session.kind() == SessionKind.Clearing ? core.account(accountId) : null;
             // Permission comes first, or the refusal would tell which accounts exist.
-            if (!operator && accountId != session.accountId()) {
+            if (!mayKnow && !clears(core, session, account)) {
                 return RefusalReason.NotPermitted;
             }
-            AccountView account = core.account(accountId);
             if (account == null) {
                 return RefusalReason.UnknownAccount;
             }

@@ -232,6 +232,13 @@ final class Subscribers implements Load {
         }
 
         @Override
+        public void onBalanceChanged(long number, DirectBuffer change, int offset, int length) {
+            if (Envelope.sequence(change, offset) <= awaitedSequence) {
+                lastReportNanos = RunClock.now();
+            }
+        }
+
+        @Override
         public void onConnected(InetSocketAddress replica) {
             connectedFirms.set(sessionId);
             lastReportNanos = RunClock.now();

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -18,7 +19,10 @@ import meridian.core.view.AccountView;
 import meridian.core.view.Listing;
 import meridian.protocol.Channel;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
+import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
@@ -52,7 +56,11 @@ class ReconciliationTest {
                         "Deposit",
                         "Withdrawal",
                         "LiquidationPenalty",
-                        "InsurancePayment");
+                        "InsurancePayment",
+                        "reported Deposit",
+                        "reported Withdrawal",
+                        "reported LiquidationPenalty",
+                        "reported InsurancePayment");
     }
 
     private record Output(Channel channel, int key, long number, DirectBuffer message) {}
@@ -63,6 +71,7 @@ class ReconciliationTest {
         private final Core core = new Core(this::onOutput);
         private final SequenceGenerator generator;
         private final Map<Integer, Ledger> fromResponses = new HashMap<>();
+        private final Map<Integer, Ledger> fromReports = new HashMap<>();
         private final Set<String> seen = new HashSet<>();
         /** How many balances of an account's very first statement are to come. Only those are taken on trust. */
         private int openingBalances;
@@ -86,6 +95,9 @@ class ReconciliationTest {
             Ledger truth = new Ledger();
             account.balances().forEach(balance -> truth.credit(balance.assetId(), balance.balance()));
             account.positions().forEach(position -> truth.move(position.instrumentId(), position.size()));
+            if (account.clearingSessionId() != 0) {
+                expect(truth, fromReports.getOrDefault(account.id(), new Ledger()), account);
+            }
             if (account.firstSessionId() != 0) {
                 expect(truth, fromResponses.getOrDefault(account.id(), new Ledger()), account);
             }
@@ -111,6 +123,8 @@ class ReconciliationTest {
             for (Output output : outputs) {
                 if (output.channel == Channel.RESPONSE) {
                     onResponse(output.key, Responses.decode(output.number, output.message, 0));
+                } else if (output.channel == Channel.CLEARING) {
+                    onReport(output.key, output.message);
                 }
             }
         }
@@ -140,6 +154,32 @@ class ReconciliationTest {
                         fill(owner(sessionId), fill.instrumentId(), fill.side(), fill.quantity(), net),
                         response);
             }
+        }
+
+        private void onReport(int sessionId, DirectBuffer report) {
+            MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(report, 0);
+            if (header.templateId() == ClearingFillDecoder.TEMPLATE_ID) {
+                ClearingFillDecoder fill = new ClearingFillDecoder().wrapAndApplyHeader(report, 0, header);
+                long net = fill.proceeds() - fill.funding() - fill.fee();
+                firm(sessionId, fill.accountId())
+                        .ifPresent(ledger -> expect(
+                                fill.balance(),
+                                fill(ledger, fill.instrumentId(), fill.side(), fill.quantity(), net),
+                                fill));
+            } else if (header.templateId() == ClearingBalanceChangedDecoder.TEMPLATE_ID) {
+                var change = new ClearingBalanceChangedDecoder().wrapAndApplyHeader(report, 0, header);
+                seen.add("reported " + change.cause());
+                firm(sessionId, change.accountId())
+                        .ifPresent(ledger ->
+                                expect(change.balance(), ledger.credit(change.assetId(), change.amount()), change));
+            }
+        }
+
+        /** Each of a firm's sessions gets every report, and those of its first are added up. */
+        private Optional<Ledger> firm(int sessionId, int accountId) {
+            return core.account(accountId).clearingSessionId() == sessionId
+                    ? Optional.of(fromReports.computeIfAbsent(accountId, unused -> new Ledger()))
+                    : Optional.empty();
         }
 
         private Ledger owner(int sessionId) {

@@ -85,6 +85,11 @@ final class CppInitiator implements StockEngine {
     }
 
     @Override
+    public Collection<String> balanceChanges() {
+        return valuesOf("change ").toList();
+    }
+
+    @Override
     public Collection<String> texts() {
         return valuesOf("text ").toList();
     }

@@ -21,6 +21,7 @@ import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.FixReader;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.SessionKind;
@@ -49,12 +50,14 @@ abstract class DropCopyScene {
     int firmsFrontEnd;
 
     @BeforeEach
-    void twoFirmsHaveTwoFillsEach() {
+    void twoFirmsHaveADepositAndAFillEach() {
         venue.openSession(FIRM, SessionKind.Clearing);
         venue.openSession(OTHER_FIRM, SessionKind.Clearing);
         venue.openTrader(10, FIRM, 1_000_000_000_000L);
         venue.openTrader(11, OTHER_FIRM, 1_000_000_000_000L);
-        venue.trade(10, 11, 1, MID, 5);
+        venue.openTrader(98, 0, 1_000_000_000_000L);
+        venue.openTrader(99, 0, 1_000_000_000_000L);
+        venue.trade(98, 99, 1, MID, 5); // Which concerns neither.
         venue.trade(11, 10, 1, MID, 7);
         frontEnds = venue.start(NodeRole.DROPCOPY, DropCopy::new);
     }
@@ -68,7 +71,7 @@ abstract class DropCopyScene {
     void tradeAcrossTheReset() {
         venue.openSession(LONG_LIVED_FIRM, SessionKind.Clearing);
         venue.openTrader(12, LONG_LIVED_FIRM, 1_000_000_000_000L);
-        venue.earlierClearingMessages = LAST - 2;
+        venue.earlierClearingMessages = LAST - 3; // And then its deposit.
         venue.restartFrontEnds();
         for (int count = 0; count < 3; count++) {
             venue.trade(12, 11, 1, MID, 1);
@@ -89,6 +92,11 @@ abstract class DropCopyScene {
                     }
 
                     @Override
+                    public void onBalanceChanged(long number, DirectBuffer change, int offset, int length) {
+                        news.add("a deposit");
+                    }
+
+                    @Override
                     public void onFailed(String reason) {
                         news.add(reason);
                     }
@@ -97,21 +105,26 @@ abstract class DropCopyScene {
         return news;
     }
 
-    List<DirectBuffer> fillsOf(int firm) {
-        List<DirectBuffer> fills = new ArrayList<>();
+    List<DirectBuffer> reportsOf(int firm) {
+        List<DirectBuffer> reports = new ArrayList<>();
         for (ScriptedVenue.Output output : venue.stream(Channel.CLEARING, firm)) {
-            DirectBuffer message = output.message();
-            if (Envelope.templateId(message, 0) == ClearingFillDecoder.TEMPLATE_ID) {
-                UnsafeBuffer fill = new UnsafeBuffer(message.byteArray().clone());
-                long timeNanos = Envelope.timeNanos(message, 0);
+            UnsafeBuffer report = new UnsafeBuffer(output.message().byteArray().clone());
+            long timeNanos = Envelope.timeNanos(report, 0) / 1_000_000 * 1_000_000;
+            if (Envelope.templateId(report, 0) == ClearingFillDecoder.TEMPLATE_ID) {
                 new ClearingFillEncoder()
-                        .wrap(fill, Envelope.HEADER_BYTES)
-                        .time(timeNanos - timeNanos % 1_000_000)
+                        .wrap(report, Envelope.HEADER_BYTES)
+                        .time(timeNanos)
                         .sinceLastReport(0);
-                fills.add(fill);
+                reports.add(report);
+            } else if (Envelope.templateId(report, 0) == ClearingBalanceChangedEncoder.TEMPLATE_ID) {
+                new ClearingBalanceChangedEncoder()
+                        .wrap(report, Envelope.HEADER_BYTES)
+                        .time(timeNanos)
+                        .sinceLastReport(0);
+                reports.add(report);
             }
         }
-        return fills;
+        return reports;
     }
 
     /** Speaks FIX by hand, and notes each message as its number, its type and what tells it apart. */
@@ -176,7 +189,9 @@ abstract class DropCopyScene {
 
         void expectOnlyReports(String... reports) {
             venue.run(500);
-            assertThat(heard).filteredOn(line -> line.split(" ")[1].equals("8")).containsExactly(reports);
+            assertThat(heard)
+                    .filteredOn(line -> line.split(" ")[1].matches("8|BA"))
+                    .containsExactly(reports);
         }
 
         void send(char type, Consumer<FixWriter> body) {
@@ -192,7 +207,7 @@ abstract class DropCopyScene {
         }
 
         private void note(FixMessage message) {
-            String line = message.integer(Tag.MSG_SEQ_NUM) + " " + message.type();
+            String line = message.integer(Tag.MSG_SEQ_NUM) + " " + message.text(Tag.MSG_TYPE);
             line += message.flag(Tag.POSS_DUP_FLAG) ? " again" : "";
             line += message.flag(Tag.POSS_RESEND) ? " repeat" : "";
             sendingNanos = message.time(Tag.SENDING_TIME);

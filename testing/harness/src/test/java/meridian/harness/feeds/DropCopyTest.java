@@ -44,7 +44,8 @@ class DropCopyTest extends DropCopyScene {
         venue.frontEndAt(client.replica()).stop();
         tradeFor(300);
 
-        List<DirectBuffer> expected = fillsOf(FIRM);
+        List<DirectBuffer> expected = reportsOf(FIRM);
+        expected.remove(0); // The deposit is no fill.
         venue.runUntil("every fill", () -> fills.size() >= expected.size());
         assertThat(fills).hasSizeGreaterThan(500).isEqualTo(expected);
     }
@@ -86,7 +87,7 @@ class DropCopyTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.reject(1, 99);
-        firm.expect("4 8 repeat 1-1");
+        firm.expect("4 BA repeat Deposit");
         venue.trade(10, 11, 1, MID, 1);
         venue.replicas.forEach(replica -> replica.oldestRetained = 5);
         venue.restartFrontEnds();
@@ -100,7 +101,7 @@ class DropCopyTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.reject(1, 99);
-        firm.expect("4 8 repeat 1-1");
+        firm.expect("4 BA repeat Deposit");
         venue.trade(10, 11, 1, MID, 1);
         venue.replicas.forEach(replica -> replica.oldestRetained = 5);
         venue.restartFrontEnds();
@@ -267,26 +268,26 @@ class DropCopyTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.resend(1, 1);
-        firm.expect("1 8 again 1-1", "4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat");
+        firm.expect("1 BA again Deposit", "4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat");
         venue.run(30_000);
         firm.reject(1, Fix.BAD_SENDING_TIME);
         firm.link.close();
         venue.run(100);
 
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 8))
-                .expect("9 A", "8 8 again repeat 1-1", "9 4 again 10");
+                .expect("9 A", "8 BA again repeat Deposit", "9 4 again 10");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
-                .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2", "8 8 again repeat 1-1");
+                .expectOnlyReports("1 BA again Deposit", "2 8 again 2-2", "8 BA again repeat Deposit");
     }
 
     @Test
     void aShortResendOfAnEarlierReportDoesNotCancelARepeat() {
         Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        earlier.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4");
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("4 A");
         firm.resend(1, 1);
-        firm.expect("1 8 again 1-1");
+        firm.expect("1 BA again Deposit");
 
         earlier.reject(2, Fix.BAD_SENDING_TIME);
 
@@ -296,14 +297,14 @@ class DropCopyTest extends DropCopyScene {
     @Test
     void aResendInPartsBringsTheSameRepeatAsAnyOther() {
         Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        earlier.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4");
         earlier.reject(2, Fix.BAD_SENDING_TIME);
         earlier.expect("4 8 repeat 2-2");
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("5 A");
 
         firm.resend(1, 1);
-        firm.expect("1 8 again 1-1");
+        firm.expect("1 BA again Deposit");
         firm.resend(2, 3);
         firm.expect("2 8 again 2-2", "3 4 again 4");
         firm.resend(4, 4);
@@ -333,7 +334,7 @@ class DropCopyTest extends DropCopyScene {
         firm.resend(1, 0);
         firm.reject(4, 99);
 
-        firm.expectOnlyReports("1 8 again 1-1", "2 8 again 2-2", "4 8 again 3-1", "5 8 repeat 3-1");
+        firm.expectOnlyReports("1 BA again Deposit", "2 8 again 2-2", "4 8 again 3-1", "5 8 repeat 3-1");
     }
 
     @Test
@@ -341,7 +342,7 @@ class DropCopyTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.reject(1, 99);
-        firm.expect("4 8 repeat 1-1");
+        firm.expect("4 BA repeat Deposit");
         venue.trade(10, 11, 1, MID, 1);
         venue.replicas.forEach(replica -> replica.oldestRetained = 2);
         venue.restartFrontEnds();
@@ -407,7 +408,7 @@ class DropCopyTest extends DropCopyScene {
     @Test
     void aBusinessRejectThatIsLostWithItsFrontEndCountsOnce() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        firm.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4");
         firm.send(Fix.BUSINESS_REJECT, body -> body.integer(Tag.REF_SEQ_NUM, 2));
         firm.expect("4 8 repeat 2-2");
         firm.send(Fix.BUSINESS_REJECT, body -> body.integer(Tag.REF_SEQ_NUM, 1));
@@ -418,7 +419,7 @@ class DropCopyTest extends DropCopyScene {
         firm.expect("5 A", "6 2 3 3");
         firm.rejectAgain(2, 2);
         firm.rejectAgain(3, 1);
-        firm.expectOnlyReports("7 8 repeat 1-1");
+        firm.expectOnlyReports("7 BA repeat Deposit");
         firm.send(Fix.BUSINESS_REJECT, body -> body.integer(Tag.REF_SEQ_NUM, 7));
         venue.restartFrontEnds();
 
@@ -525,7 +526,8 @@ class DropCopyTest extends DropCopyScene {
         venue.runUntil("every fill", () -> numbers.size() == 400);
 
         assertThat(numbers)
-                .isEqualTo(LongStream.range(first, first + 400).boxed().toList());
+                .isEqualTo(
+                        LongStream.rangeClosed(first + 1, first + 400).boxed().toList());
     }
 
     @Test
@@ -599,7 +601,7 @@ class DropCopyTest extends DropCopyScene {
     void butNotOnWhatOneReplicaStillHas() {
         for (ScriptedReplica forgetful : venue.replicas) {
             venue.replicas.forEach(replica -> replica.oldestRetained = replica == forgetful ? 2 : 1);
-            assertThat(newsOfAClientWith(PASSWORD)).containsExactly("a fill", "a fill");
+            assertThat(newsOfAClientWith(PASSWORD)).containsExactly("a deposit", "a fill");
         }
     }
 
@@ -612,7 +614,7 @@ class DropCopyTest extends DropCopyScene {
 
         venue.replicas.forEach(replica -> replica.isAtHand = firm -> true);
         venue.runUntil("the fills", () -> news.size() == 2);
-        assertThat(news).containsExactly("a fill", "a fill");
+        assertThat(news).containsExactly("a deposit", "a fill");
     }
 
     @Test
@@ -622,6 +624,7 @@ class DropCopyTest extends DropCopyScene {
 
     @Test
     void aListenerThatClosesTheLibraryIsNotCalledAgain() {
+        venue.trade(10, 11, 1, MID, 1);
         List<Long> heard = new ArrayList<>();
         DropCopyClient[] client = new DropCopyClient[1];
         client[0] = new DropCopyClient(venue, venue, frontEnds, FIRM, PASSWORD, 1, (number, fill, offset, length) -> {
@@ -631,8 +634,8 @@ class DropCopyTest extends DropCopyScene {
         venue.clients.add(client[0]);
         venue.run(1_000);
 
-        assertThat(heard).containsExactly(1L);
-        assertThat(client[0].nextNumber()).isEqualTo(2);
+        assertThat(heard).containsExactly(2L);
+        assertThat(client[0].nextNumber()).isEqualTo(3);
     }
 
     private void tradeFor(int steps) {

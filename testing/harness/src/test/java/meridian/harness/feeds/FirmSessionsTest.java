@@ -43,11 +43,11 @@ class FirmSessionsTest extends DropCopyScene {
         venue.openClearingSession(STANDBY, FIRM, "");
         venue.openTrader(12, STANDBY, 1_000_000_000_000L);
         Firm primary = new Firm(FIRM, PASSWORD, logon -> {});
-        primary.expect("3 A");
+        primary.expect("4 A");
 
         venue.trade(12, 11, 1, MID, 1);
 
-        primary.expect("4 8 3-1");
+        primary.expect("5 8 3-1");
     }
 
     @Test

@@ -24,7 +24,7 @@ class ReportRecoveryTest extends DropCopyScene {
     @Test
     void aRejectThatIsLostWithItsFrontEndLeavesAHoleThatTheFirmSeesAndFills() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        firm.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4");
         assertThat(firm.reportNumbers).containsExactly(1L, 2L);
         firm.reject(2, Fix.BAD_SENDING_TIME);
         venue.restartFrontEnds();
@@ -33,7 +33,7 @@ class ReportRecoveryTest extends DropCopyScene {
 
         ReportClient recovery = recovery(FIRM);
         assertThat(recovery.highestReportNumber()).isEqualTo(2);
-        assertThat(fetch(recovery, 2, 2)).isEqualTo(fillsOf(FIRM).subList(1, 2));
+        assertThat(fetch(recovery, 2, 2)).isEqualTo(reportsOf(FIRM).subList(1, 2));
 
         venue.trade(10, 11, 1, MID, 1);
         firm.expect("5 8 3-1");
@@ -45,7 +45,7 @@ class ReportRecoveryTest extends DropCopyScene {
         tradeInBursts();
         venue.openClearingSession(5, FIRM, "LATE");
         venue.disableSession(FIRM, true);
-        List<DirectBuffer> fills = fillsOf(FIRM);
+        List<DirectBuffer> fills = reportsOf(FIRM);
         ReportClient recovery = recovery(5);
 
         assertThat(fetch(recovery, 1, fills.size())).isEqualTo(fills);
@@ -76,7 +76,7 @@ class ReportRecoveryTest extends DropCopyScene {
         });
 
         assertThat(recovery.replica()).isNotEqualTo(first.address());
-        assertThat(fetched).hasSize((int) highest).isEqualTo(fillsOf(FIRM));
+        assertThat(fetched).hasSize((int) highest).isEqualTo(reportsOf(FIRM));
     }
 
     @Test
@@ -94,7 +94,7 @@ class ReportRecoveryTest extends DropCopyScene {
             }
             List<Long> left = new ArrayList<>();
             recovery.fetchFrom(gone + 1, (number, report, offset, length) -> left.add(number));
-            assertThat(left).hasSize(fillsOf(FIRM).size() - (int) gone);
+            assertThat(left).hasSize(reportsOf(FIRM).size() - (int) gone);
         }
     }
 
@@ -102,7 +102,7 @@ class ReportRecoveryTest extends DropCopyScene {
     void aRangeBeyondTheHighestIsRefusedAndSoIsAnybodyButTheFirm() {
         ReportClient recovery = recovery(FIRM);
         assertThatThrownBy(() -> fetch(recovery, 2, 3)).hasMessage("the firm's highest report number is 2");
-        assertThat(fetch(recovery(OTHER_FIRM), 1, 2)).isEqualTo(fillsOf(OTHER_FIRM));
+        assertThat(fetch(recovery(OTHER_FIRM), 1, 2)).isEqualTo(reportsOf(OTHER_FIRM));
         assertThatThrownBy(recovery(10)::highestReportNumber).hasMessage("wrong session or password");
 
         venue.changePassword(FIRM, "another");

@@ -156,26 +156,26 @@ class ReturningFirmTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A", "4 2 1 40");
         firm.resend(1, 1);
-        firm.expect("1 8 again 1-1", "5 0", "6 1 ALIVE", "7 0", "8 5 no heartbeat");
+        firm.expect("1 BA again Deposit", "5 0", "6 1 ALIVE", "7 0", "8 5 no heartbeat");
         venue.run(30_000);
         firm.reject(1, Fix.BAD_SENDING_TIME);
         firm.link.close();
         venue.run(100);
 
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 9))
-                .expect("10 A", "9 8 again repeat 1-1", "10 4 again 11", "11 2 1 40");
+                .expect("10 A", "9 BA again repeat Deposit", "10 4 again 11", "11 2 1 40");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
-                .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2", "9 8 again repeat 1-1");
+                .expectOnlyReports("1 BA again Deposit", "2 8 again 2-2", "9 BA again repeat Deposit");
     }
 
     @Test
     void aShortResendOfAnEarlierReportDoesNotCancelARepeat() {
         Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4", "4 2 1 40");
+        earlier.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4", "4 2 1 40");
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("5 A", "6 2 1 40");
         firm.resend(1, 1);
-        firm.expect("1 8 again 1-1");
+        firm.expect("1 BA again Deposit");
 
         earlier.reject(2, Fix.BAD_SENDING_TIME);
 
@@ -185,14 +185,14 @@ class ReturningFirmTest extends DropCopyScene {
     @Test
     void aResendInPartsBringsTheSameRepeatAsAnyOther() {
         Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4", "4 2 1 40");
+        earlier.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4", "4 2 1 40");
         earlier.reject(2, Fix.BAD_SENDING_TIME);
         earlier.expect("5 8 repeat 2-2");
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("6 A", "7 2 1 40");
 
         firm.resend(1, 1);
-        firm.expect("1 8 again 1-1");
+        firm.expect("1 BA again Deposit");
         firm.resend(2, 3);
         firm.expect("2 8 again 2-2", "3 4 again 4");
         firm.resend(5, 5);
@@ -222,7 +222,7 @@ class ReturningFirmTest extends DropCopyScene {
         firm.resend(1, 0);
         firm.reject(5, 99);
 
-        firm.expectOnlyReports("1 8 again 1-1", "2 8 again 2-2", "5 8 again 3-1", "6 8 repeat 3-1");
+        firm.expectOnlyReports("1 BA again Deposit", "2 8 again 2-2", "5 8 again 3-1", "6 8 repeat 3-1");
     }
 
     @Test
@@ -230,7 +230,7 @@ class ReturningFirmTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A", "4 2 1 40");
         firm.reject(1, 99);
-        firm.expect("5 8 repeat 1-1");
+        firm.expect("5 BA repeat Deposit");
         venue.trade(10, 11, 1, MID, 1);
         venue.replicas.forEach(replica -> replica.oldestRetained = 2);
         venue.restartFrontEnds();

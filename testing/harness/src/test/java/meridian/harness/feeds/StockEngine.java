@@ -7,6 +7,9 @@ interface StockEngine extends AutoCloseable {
     /** Of the reports that have reached the firm's application. */
     Collection<String> execIds();
 
+    /** The Text, Quantity and Symbol of each CollateralReport. */
+    Collection<String> balanceChanges();
+
     Collection<Long> reportNumbers();
 
     /** The Text of each Logout and TradeCaptureReportRequestAck that has reached it. */

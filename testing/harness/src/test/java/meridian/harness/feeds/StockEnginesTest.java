@@ -205,7 +205,7 @@ class StockEnginesTest {
     @ParameterizedTest
     @CsvSource({"JAVA, 7", "JAVA, 27", "JAVA, 28", "JAVA, 9000", "CPP, 7", "CPP, 27", "CPP, 28", "CPP, 9000"})
     void afterLostHistoryOnlyOnceItHasBeenToldAndPutRight(Engine engine, int expected) throws Exception {
-        trade(5);
+        trade(4); // The deposit was report 1.
         startTimeline();
         trade(20);
         firm = engine.start(directory, frontEnds, expected, settings);
@@ -223,7 +223,7 @@ class StockEnginesTest {
     @ParameterizedTest
     @EnumSource
     void whenItFetchesThemByTheirNumbers(Engine engine) throws Exception {
-        trade(1_000);
+        trade(999);
         settings.putAll(Map.of("TargetCompID", "MERIDIAN-RECOVERY", "ResetOnLogon", "Y"));
         start(engine);
         runUntil(() -> firm.logons() == 1);
@@ -270,6 +270,7 @@ class StockEnginesTest {
         trade(1);
         runUntil(() -> firm.execIds().contains(execIds.get(execIds.size() - 1)));
         assertThat(firm.execIds()).containsExactlyInAnyOrderElementsOf(execIds);
+        assertThat(firm.balanceChanges()).containsExactly("Deposit 10000000000.00 USD");
     }
 
     private void runFor(int millis) {

@@ -24,6 +24,7 @@ import quickfix.ThreadedSocketInitiator;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.ExecID;
 import quickfix.field.Password;
+import quickfix.field.Quantity;
 import quickfix.field.SecondaryOrderID;
 import quickfix.field.SecondaryTradeReportID;
 import quickfix.field.Text;
@@ -31,6 +32,7 @@ import quickfix.field.TradeReportID;
 import quickfix.field.TradeRequestID;
 import quickfix.field.TradeRequestType;
 import quickfix.field.Username;
+import quickfix.fix44.CollateralReport;
 import quickfix.fix44.Logon;
 import quickfix.fix44.Logout;
 import quickfix.fix44.Reject;
@@ -44,6 +46,7 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
 
     private final SessionID id;
     private final Queue<Long> reportNumbers = new ConcurrentLinkedQueue<>();
+    private final Queue<String> balanceChanges = new ConcurrentLinkedQueue<>();
     private final Queue<String> texts = new ConcurrentLinkedQueue<>();
     private final int sessionId;
     private final Initiator initiator;
@@ -102,6 +105,12 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
             texts.add(report.getString(Text.FIELD));
             return;
         }
+        if (report instanceof CollateralReport change) {
+            balanceChanges.add(change.getString(Text.FIELD) + " " + change.getString(Quantity.FIELD) + " "
+                    + change.getSymbol().getValue());
+            reportNumbers.add(Long.valueOf(report.getString(SecondaryOrderID.FIELD)));
+            return;
+        }
         if (refusing.getAndSet(false)) {
             refusals.incrementAndGet();
             throw new UnsupportedMessageType();
@@ -125,6 +134,11 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     @Override
     public Collection<Long> reportNumbers() {
         return reportNumbers;
+    }
+
+    @Override
+    public Collection<String> balanceChanges() {
+        return balanceChanges;
     }
 
     @Override

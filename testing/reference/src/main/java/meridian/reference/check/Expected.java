@@ -3,6 +3,7 @@ package meridian.reference.check;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -74,8 +75,10 @@ final class Expected {
     }
 
     void onReport(long sequence, int sessionId, DirectBuffer report) {
-        boolean fill = Messages.template(report) == ClearingFillDecoder.TEMPLATE_ID;
-        int digest = fill ? reportStamp.digestOfReport(report) : Stamp.NO_REPORT;
+        int template = Messages.template(report);
+        boolean isReport =
+                template == ClearingFillDecoder.TEMPLATE_ID || template == ClearingBalanceChangedDecoder.TEMPLATE_ID;
+        int digest = isReport ? reportStamp.digestOfReport(report) : Stamp.NO_REPORT;
         append(Stream.REPORTS, sessionId, Stamp.of(sequence, digest));
     }
 

@@ -9,6 +9,7 @@ import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookOrderReducedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
@@ -64,7 +65,8 @@ public final class Messages {
             BookOrderAddedDecoder::new,
             BookOrderReducedDecoder::new,
             BookTradeDecoder::new,
-            ClearingFillDecoder::new);
+            ClearingFillDecoder::new,
+            ClearingBalanceChangedDecoder::new);
 
     private Messages() {}
 

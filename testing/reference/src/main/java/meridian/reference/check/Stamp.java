@@ -3,6 +3,7 @@ package meridian.reference.check;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ShedEncoder;
@@ -89,11 +90,14 @@ final class Stamp {
     }
 
     /** FIX 4.4 carries time in whole milliseconds, and {@code sinceLastReport} only as gap fills. */
-    int digestOfReport(DirectBuffer fill) {
-        fill.getBytes(0, bytes, 0, fill.capacity());
+    int digestOfReport(DirectBuffer report) {
+        int sinceLastReport = Messages.template(report) == ClearingFillEncoder.TEMPLATE_ID
+                ? ClearingFillEncoder.sinceLastReportEncodingOffset()
+                : ClearingBalanceChangedDecoder.sinceLastReportEncodingOffset();
+        report.getBytes(0, bytes, 0, report.capacity());
         copy.putLong(Messages.TIME, TimeUnit.NANOSECONDS.toMillis(copy.getLong(Messages.TIME)));
-        copy.putLong(MessageHeaderEncoder.ENCODED_LENGTH + ClearingFillEncoder.sinceLastReportEncodingOffset(), 0);
-        return digestOfCopy(fill.capacity());
+        copy.putLong(MessageHeaderEncoder.ENCODED_LENGTH + sinceLastReport, 0);
+        return digestOfCopy(report.capacity());
     }
 
     private int digestOfCopy(int length) {

@@ -9,6 +9,7 @@ import meridian.protocol.sbe.BookOrderReducedEncoder;
 import meridian.protocol.sbe.BookTradeEncoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
+import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
@@ -165,6 +166,9 @@ final class Outputs {
     void balanceChanged(Account account, int assetId, ChangeCause cause, long amount, long reference) {
         if (amount != 0) {
             account.audience().forEach(session -> balance(session, assetId, cause, amount, reference));
+            if (account.clearingSessionId != 0) {
+                balanceCleared(account, assetId, cause, amount, reference);
+            }
         }
     }
 
@@ -258,7 +262,7 @@ final class Outputs {
                         .balance(order.account.funds(order.instrument.quote.id).balance));
     }
 
-    void cleared(Order order, Liquidity liquidity, long price, long quantity, long fee) {
+    void cleared(Order order, Liquidity liquidity, long price, long quantity, Settlement.Money money) {
         Session firm = venue.sessions.get(order.account.clearingSessionId);
         report(
                 firm,
@@ -279,10 +283,36 @@ final class Outputs {
                         .openQuantity(order.open)
                         .filledQuantity(order.filled)
                         .filledValue(order.filledValue)
-                        .fee(fee)
+                        .fee(money.fee())
                         .sinceLastReport(session.sinceLastReport)
                         .reportNumber(firm.reports)
-                        .timeline(venue.isLaterTimeline ? Math.floorMod(venue.timelineId, 1L << 40) : 0));
+                        .timeline(timeline())
+                        .proceeds(money.proceeds())
+                        .funding(money.funding())
+                        .balance(order.account.funds(order.instrument.quote.id).balance));
+    }
+
+    private void balanceCleared(Account account, int assetId, ChangeCause cause, long amount, long reference) {
+        Session firm = venue.sessions.get(account.clearingSessionId);
+        report(
+                firm,
+                session -> new ClearingBalanceChangedEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .accountId(account.id)
+                        .assetId((short) assetId)
+                        .cause(cause)
+                        .amount(amount)
+                        .balance(account.funds(assetId).balance)
+                        .reference(reference)
+                        .sinceLastReport(session.sinceLastReport)
+                        .reportNumber(firm.reports)
+                        .timeline(timeline()));
+    }
+
+    private long timeline() {
+        return venue.isLaterTimeline ? Math.floorMod(venue.timelineId, 1L << 40) : 0;
     }
 
     void clearingNumberReserved(Session session, long token) {

@@ -58,7 +58,7 @@ final class Settlement {
         Money money = new Money(proceeds, funding, fee);
         outputs.filled(order, liquidity, execution.price, quantity, money);
         if (order.account.clearingSessionId != 0) {
-            outputs.cleared(order, liquidity, execution.price, quantity, fee);
+            outputs.cleared(order, liquidity, execution.price, quantity, money);
         }
     }
 
