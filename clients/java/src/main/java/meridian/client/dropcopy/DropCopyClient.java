@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * A small FIX initiator for firms without an engine of their own. It moves between replicas and asks for what it missed.
- * Like any engine it needs a session of its own. * It has no thread: poll its network and call {@link #doWork} in turn.
+ * Like any engine it needs a session of its own. It has no thread: poll its network and call {@link #doWork} in turn.
  */
 public final class DropCopyClient extends FixInitiator {
     private final DropCopyListener listener;

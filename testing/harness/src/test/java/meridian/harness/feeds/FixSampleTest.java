@@ -1,0 +1,92 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static meridian.harness.feeds.Listings.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import meridian.client.OperatorClient;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.protocol.Credential;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The command and the settings in docs/drop-copy.md, as they stand, against a cluster with keys. */
+class FixSampleTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int FIRM = 30;
+
+    @Test
+    void theSampleGetsReportsOverTlsAndAMistypedLogonIsLogged(@TempDir Path directory) throws Exception {
+        ClusterLayout layout = new ClusterLayout(directory.resolve("cluster"))
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.DROPCOPY), 1)
+                .nodes(Set.of(NodeRole.ORDERS, NodeRole.CLEARING), 1)
+                .withKeys();
+        try (LocalCluster cluster = LocalCluster.create(layout, node -> Launch.supervised())) {
+            cluster.form(Set.of());
+            cluster.awaitReady(PATIENCE);
+            try (OperatorClient operator = cluster.venue().operator()) {
+                operator.listAsset(USD, "USD", 2).join();
+                operator.openClearingSession(FIRM, 0, "CLEARCO", Credential.of(PASSWORD)).join();
+                operator.openAccount(10, FIRM, 1, 0).join();
+                operator.deposit(10, USD, 125, 1).join();
+            }
+            NodeConfig frontEnd = cluster.config().nodes(NodeRole.CLEARING).get(0);
+            List<InetSocketAddress> address = List.of(frontEnd.serviceAddress(NodeRole.CLEARING));
+            Map<String, String> settings = sample(cluster.directory().resolve("keys/authorities"));
+
+            try (StockInitiator firm = new StockInitiator(address, FIRM, 1, settings)) {
+                Await.until("a report", PATIENCE, () -> Await.unless(!firm.balanceChanges().isEmpty(), "none"));
+                assertThat(firm.balanceChanges()).containsExactly("Deposit 1.25 USD");
+            }
+
+            settings.put("TargetCompID", "Meridian");
+            try (StockInitiator mistyped = new StockInitiator(address, FIRM, 1, settings)) {
+                String line = "TargetCompID (56) must be exactly MERIDIAN";
+                Await.until(
+                        "a line in the log",
+                        PATIENCE,
+                        () -> Await.unless(cluster.process(frontEnd.name()).lastWords().contains(line), "none"));
+                assertThat(mistyped.logons()).isZero();
+            }
+            assertThat(cluster.process(frontEnd.name()).log()).content().doesNotContain(PASSWORD);
+        }
+    }
+
+    /** Makes the trust store beside the authority's certificate, and returns all the settings but the addresses. */
+    private static Map<String, String> sample(Path authorities) throws Exception {
+        List<String> page = Files.readAllLines(Path.of("../../docs/drop-copy.md"));
+        String[] keytool = page.stream()
+                .filter(line -> line.startsWith("    keytool "))
+                .findFirst()
+                .orElseThrow()
+                .strip()
+                .split(" ", -1);
+        keytool[0] = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        assertThat(new ProcessBuilder(keytool).directory(authorities.toFile()).start().waitFor()).isZero();
+
+        Map<String, String> settings = new HashMap<>();
+        page.stream()
+                .skip(page.indexOf("[SESSION]") + 1L)
+                .takeWhile(line -> line.contains("="))
+                .filter(line -> !line.startsWith("SocketConnect"))
+                .map(line -> line.split("=", 2))
+                .forEach(setting -> settings.put(setting[0], setting[1]));
+        settings.compute("SocketTrustStore", (key, file) -> authorities.resolve(file).toString());
+        return settings;
+    }
+}
