@@ -41,7 +41,8 @@ class FixSampleTest {
             cluster.awaitReady(PATIENCE);
             try (OperatorClient operator = cluster.venue().operator()) {
                 operator.listAsset(USD, "USD", 2).join();
-                operator.openClearingSession(FIRM, 0, "CLEARCO", Credential.of(PASSWORD)).join();
+                operator.openClearingSession(FIRM, 0, "CLEARCO", Credential.of(PASSWORD))
+                        .join();
                 operator.openAccount(10, FIRM, 1, 0).join();
                 operator.deposit(10, USD, 125, 1).join();
             }
@@ -50,7 +51,10 @@ class FixSampleTest {
             Map<String, String> settings = sample(cluster.directory().resolve("keys/authorities"));
 
             try (StockInitiator firm = new StockInitiator(address, FIRM, 1, settings)) {
-                Await.until("a report", PATIENCE, () -> Await.unless(!firm.balanceChanges().isEmpty(), "none"));
+                Await.until(
+                        "a report",
+                        PATIENCE,
+                        () -> Await.unless(!firm.balanceChanges().isEmpty(), "none"));
                 assertThat(firm.balanceChanges()).containsExactly("Deposit 1.25 USD");
             }
 
@@ -60,7 +64,8 @@ class FixSampleTest {
                 Await.until(
                         "a line in the log",
                         PATIENCE,
-                        () -> Await.unless(cluster.process(frontEnd.name()).lastWords().contains(line), "none"));
+                        () -> Await.unless(
+                                cluster.process(frontEnd.name()).lastWords().contains(line), "none"));
                 assertThat(mistyped.logons()).isZero();
             }
             assertThat(cluster.process(frontEnd.name()).log()).content().doesNotContain(PASSWORD);
@@ -77,7 +82,11 @@ class FixSampleTest {
                 .strip()
                 .split(" ", -1);
         keytool[0] = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-        assertThat(new ProcessBuilder(keytool).directory(authorities.toFile()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder(keytool)
+                        .directory(authorities.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
 
         Map<String, String> settings = new HashMap<>();
         page.stream()
@@ -86,7 +95,8 @@ class FixSampleTest {
                 .filter(line -> !line.startsWith("SocketConnect"))
                 .map(line -> line.split("=", 2))
                 .forEach(setting -> settings.put(setting[0], setting[1]));
-        settings.compute("SocketTrustStore", (key, file) -> authorities.resolve(file).toString());
+        settings.compute(
+                "SocketTrustStore", (key, file) -> authorities.resolve(file).toString());
         return settings;
     }
 }

@@ -48,7 +48,9 @@ class LostRejectTest {
             try (Call first = new Call(port.accept())) {
                 first.logOn(1);
                 long anHourAgo = Clock.SYSTEM.epochNanos() - TimeUnit.HOURS.toNanos(1);
-                first.send(writer.begin(Fix.EXECUTION_REPORT, 2, anHourAgo).text(Tag.EXEC_ID, "1-1").integer(Tag.SECONDARY_ORDER_ID, 1));
+                first.send(writer.begin(Fix.EXECUTION_REPORT, 2, anHourAgo)
+                        .text(Tag.EXEC_ID, "1-1")
+                        .integer(Tag.SECONDARY_ORDER_ID, 1));
                 assertThat(first.next()).isEqualTo("Reject");
                 first.socket.getInputStream().readAllBytes(); // Until the engine has hung up.
             }
@@ -85,7 +87,9 @@ class LostRejectTest {
             try (Call first = new Call(port.accept())) {
                 first.logOn(1);
                 long sentNanos = Clock.SYSTEM.epochNanos() - TimeUnit.HOURS.toNanos(rejects ? 1 : 0);
-                first.send(writer.begin(Fix.EXECUTION_REPORT, 2, sentNanos).text(Tag.EXEC_ID, "1-1").integer(Tag.SECONDARY_ORDER_ID, 1));
+                first.send(writer.begin(Fix.EXECUTION_REPORT, 2, sentNanos)
+                        .text(Tag.EXEC_ID, "1-1")
+                        .integer(Tag.SECONDARY_ORDER_ID, 1));
                 first.socket.shutdownOutput();
                 first.socket.getInputStream().readAllBytes();
             }

@@ -157,10 +157,6 @@ final class ScriptedVenue implements Clock, Network {
                 .orElseThrow();
     }
 
-    void startTimeline(long id) {
-        submit(RecordKind.SERVICE, 0, blank(new TimelineStartedEncoder()).timelineId(id));
-    }
-
     void list(int instrumentId) {
         ListInstrumentEncoder listing = blank(new ListInstrumentEncoder());
         Listings.perpetual(listing, instrumentId);
