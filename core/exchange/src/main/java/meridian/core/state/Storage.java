@@ -1,6 +1,5 @@
 package meridian.core.state;
 
-import java.util.concurrent.TimeUnit;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -9,7 +8,7 @@ import meridian.protocol.sbe.DiskLevel;
 
 /** The one record of how long history and output are kept, and of whether the venue's disks can take more. */
 public final class Storage extends DenseTable {
-    public static final int DEFAULT_RETENTION_SECONDS = (int) TimeUnit.DAYS.toSeconds(4);
+    public static final int DEFAULT_RETENTION_SECONDS = 4 * 24 * 60 * 60;
 
     private static final int ROW = 1;
 

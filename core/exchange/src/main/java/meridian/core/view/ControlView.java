@@ -2,7 +2,6 @@ package meridian.core.view;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import meridian.core.state.Fences;
 import meridian.core.state.Instruments;
@@ -159,7 +158,7 @@ public final class ControlView {
     /** As of the record that is being applied, or else the last. */
     public StorageView storage() {
         return new StorageView(
-                TimeUnit.NANOSECONDS.toSeconds(storage.runningNanos(venue.nowNanos())),
+                storage.runningNanos(venue.nowNanos()) / 1_000_000_000,
                 storage.retentionSeconds(),
                 storage.diskLevel());
     }
