@@ -88,6 +88,10 @@ The cost is one more link to each sequencer, and up to 8 MB of stale proposals a
 **Queries were answered from a state as old as the delay.** That had the cause of [F20](F20-a-new-listing-was-refused-as-unknown.md), and has its fix. A front end answers only while it knows that it is within 2 s of the venue.
 `LateStreamTest.noQueryIsAnsweredFromAStateThatIsSecondsOld` and `norWhileTheStreamStandsStill` failed before. The cost is that queries are refused in an outage, which a replica cannot tell from being cut off.
 
+## An account that the replicas had not seen
+
+An account that was opened, funded and bankrupted within the lag was never named. Once no risk replica has been current for 6 s, perpetuals now take only closing orders, and the core calls the roll itself ([journal 240](../240-declared-price-feeds.md)). The test is `NoRiskReplicaTest.norDoesAnAccountThatIsOpenedAndRuinedWithinTheirLag`.
+
 ## Still open
 
 Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused until one has caught up.

@@ -1,6 +1,6 @@
 # K12: One wild price after a true jump was believed, and two in a row still are
 
-Status: partly fixed.
+Status: fixed, with a stated limit.
 
 Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
 
@@ -50,6 +50,8 @@ it deleverages at the last confirmed price instead. In a fall of a third in 12, 
 Of two feeds that disagree, nobody knows which is right. So one broken feed keeps its books to closing orders, and can hold the index still, until the operator stops it; an alert says so. One that stops holds the other to a step for 3 s.
 With three, the first report of a true jump is outvoted, so the book is trusted at the old price until a second comes. [M12](M12-one-wrong-feed-of-three.md) has more ways in which one of three did harm, and the rule that has since replaced this one: no feed takes the index beyond another at all.
 
-## Still open
+## Declared feeds
 
-On a venue with a single price feed, two wild prices in a row look like a true jump, so they move the mark and can have healthy accounts liquidated. With two feeds, the wrong one can hold the index and liquidation still while the fund's loss grows. No rule can tell which is right, so run three: `PricesTest.twoWildPricesFromOneFeedMoveNothing`, `BrokenFeedTest.oneOfTwoDoesNotHoldUpLiquidation` and `BrokenFeedTest.norDoesOneWildPriceAfterWhichItStops`.
+One feed cannot be checked and two cannot be arbitrated, but nothing stopped a venue from running that way. A listing now declares its feeds, and a perpetual is refused fewer than three unless the operator passes `--allow-fewer-feeds`. `./meridian up` runs three. The limit is stated in [the guarantees](../../docs/guarantees.md), and [journal 240](../240-declared-price-feeds.md) has the design.
+
+The tests are `DeclaredFeedsTest.aPerpetualHasFewerThanThreeFeedsOnlyIfTheOperatorSaysSo` and `PricesTest.twoWildPricesFromOneFeedMoveNothing`, which now declares three feeds.

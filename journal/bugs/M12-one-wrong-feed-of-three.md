@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: partly fixed.
+Status: fixed, with a stated limit.
 
 Found by: a tester of the rules and a review of the fix for K12, each on real processes.
 
@@ -78,8 +78,8 @@ Once one book has two feeds, no other feed is believed by itself anywhere. So a 
 `BrokenFeedTest.soABookBesideTwoOtherFeedsNeedsTwoSessionsOfItsOwn`. That changed neither recorded history, but history in which such a feed was believed would replay differently.
 So would some from before the first fix for new listings. Data therefore has format 6, and a node refuses 5 (`NodeCommandTest.everyKindOfNodeRefusesAnotherReleasesData`). Snapshots are read as before.
 
-## Still open
+## Declared feeds
 
-When two price feeds of three have stopped, the index and liquidation stand still until one returns or an operator disables their sessions, and the whole move meanwhile counts as one, so the fund can lose.
-Until all three have spoken on some book, the venue does not know of them, and has only the protection of one or two (K12): `BrokenFeedTest.norByBeingTheFirstEverToSpeak`.
-No rule can tell the first case from a wrong feed beside two that cannot be heard: `BrokenFeedTest.aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.
+Two holes were left, because the venue learnt of its feeds by hearing them. A wrong feed that spoke first was alone, and disabling two stopped feeds left the third alone. The feeds and their quorum are now declared, and only `set-feeds` changes them ([journal 240](../240-declared-price-feeds.md)). Without a quorum a perpetual takes only closing orders, and an alert pages. A move in that time can still cost the fund, as [the guarantees](../../docs/guarantees.md) say.
+
+The tests are `BrokenFeedTest.norByBeingTheFirstEverToSpeak` and `DeclaredFeedsTest`. Each siege with three feeds now ends with the thieves' feed outliving the other two.

@@ -10,9 +10,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import meridian.core.fixture.Crowd;
 import meridian.core.fixture.RiskReplicas;
 import meridian.core.fixture.Sender;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
@@ -90,8 +92,9 @@ final class Siege {
     }
 
     private Optional<String> play() {
-        for (int round = 0; round < ROUNDS; round++) {
-            switch (random.nextInt(4)) {
+        for (int round = 0; round <= ROUNDS; round++) {
+            switch (round == ROUNDS ? -1 : random.nextInt(4)) {
+                case -1 -> outliveTheSoundFeeds();
                 case 0 -> gamble();
                 case 1 -> gap();
                 default -> passASecond();
@@ -180,6 +183,20 @@ final class Siege {
         long left = Math.abs(venue.core.positionSize(loser.account(), GAPPING));
         risk.run(500);
         trade(loser, winner, GAPPING, Step.opposite(losing), left, prices[GAPPING]);
+    }
+
+    /** The operator disables two feeds that have stopped, and the thieves' is left alone for ten seconds in a still market. */
+    private void outliveTheSoundFeeds() {
+        if (!threeFeeds) {
+            return;
+        }
+        story.add("the sound feeds are disabled, and the thieves' feed goes on");
+        send.disable(FEED, Flag.Yes);
+        send.disable(SECOND_FEED, Flag.Yes);
+        for (int second = 0; second < 10; second++) {
+            IntStream.rangeClosed(1, books).forEach(this::lie);
+            risk.run(1_000);
+        }
     }
 
     private void report(int book) {

@@ -224,6 +224,21 @@ class RiskTest {
     }
 
     @Test
+    void riskIsCurrentForAsLongAsOneReplicaGetsItsLooksCertified() {
+        venue.replicas.get(0).certifying = false;
+        venue.run(7_000);
+        assertThat(venue.core.riskIsCurrent()).isTrue();
+
+        venue.replicas.get(1).certifying = false;
+        venue.run(6_200);
+        assertThat(venue.core.riskIsCurrent()).isFalse();
+
+        venue.replicas.get(0).certifying = true;
+        venue.run(100);
+        assertThat(venue.core.riskIsCurrent()).isTrue();
+    }
+
+    @Test
     void twoReplicasLiquidateOnce() {
         venue.place(WHALE, 1, Side.Buy, 9_290, 1_000);
         venue.jumpIndex(1, 9_300);
