@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import meridian.core.fixture.Cores;
+import meridian.core.fixture.EarlierCore;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Tape;
 import meridian.protocol.Channel;
@@ -68,7 +69,7 @@ class CoreFuzzTest {
                                 && message.getLong(offset + HEADER + DoneDecoder.clientOrderIdEncodingOffset()) != 0
                         ? 1
                         : 0);
-        ReadAhead readAhead = core.readingAhead(core);
+        ReadAhead readAhead = core.readingAhead(EarlierCore.checking(core, core));
         Tape.Player player = AFTER_OPENING.copy();
         try {
             while (choices.remaining() >= 3 + Long.BYTES && player.hasMore()) {
