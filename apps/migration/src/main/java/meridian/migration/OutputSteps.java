@@ -33,7 +33,7 @@ final class OutputSteps implements KeptOutput {
     @Override
     public void onCompleteThrough(long sequence, long timeNanos) throws IOException {
         if (unwrittenBytes >= CHUNK_BYTES || sequence == lastSequence) {
-            archive.endChunk(sequence, timeNanos, digest);
+            archive.endChunk(sequence, digest);
             unwrittenBytes = 0;
         }
     }

@@ -14,7 +14,6 @@ import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.host.Standing;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.output.AccessWarnings;
 import meridian.replica.snapshot.SavedState;
@@ -46,7 +45,6 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private final ScrubPace scrubPace = new ScrubPace();
     private final TopWriter topWriter = new TopWriter();
     private final IntPredicate savesMarkerOf;
-    private long lastTimeNanos;
     private boolean atMarker;
     private boolean mayCutShort;
     private boolean cutShort;
@@ -54,7 +52,6 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private int markerProposer;
     private boolean traded;
 
-    private volatile Lineage lineage;
     private volatile long tradedAtNanos;
     private volatile CoreSummary summary;
     private volatile Echo.Announcement announcement;
@@ -71,8 +68,6 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             long nowNanos) {
         core = saved.core();
         start = saved.stamp();
-        lineage = saved.lineage();
-        lastTimeNanos = core.timeNanos();
         this.nodeId = nodeId;
         this.readAhead = core.readingAhead(this);
         this.tail = tail;
@@ -97,17 +92,12 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     public Stamp stampAt(long sequence) {
         return sequence == start.sequence()
                 ? start
-                : new Stamp(sequence, tail.digestAt(sequence), lastTimeNanos, lineage.originNanos());
+                : new Stamp(sequence, tail.digestAt(sequence), tail.timelineAt(sequence));
     }
 
     @Override
     public long runningSeconds() {
         return core.control().storage().runningSeconds();
-    }
-
-    /** For any thread. */
-    Lineage lineage() {
-        return lineage;
     }
 
     int apply(long nowNanos) {
@@ -172,10 +162,6 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         }
         chains.add(sequence, core.chain());
         topWriter.onRecord(sequence, timeNanos, kind, writerId, length);
-        if (sequence == 1 || timeNanos - lastTimeNanos >= Lineage.SHORTEST_OUTAGE_NANOS) {
-            lineage = lineage.with(sequence, timeNanos, timeNanos - lastTimeNanos);
-        }
-        lastTimeNanos = timeNanos;
         if (kind == RecordKind.REQUEST) {
             requests++;
             // Prices tick whether or not anybody is trading, and no trader waits for their outcomes.

@@ -163,10 +163,13 @@ public final class Replica implements Duty {
                         storage,
                         peers,
                         mailbox,
-                        diskCheck::hasOutputPassed,
+                        diskCheck::isCurrent,
                         diskCheck::isForeign)
                 : null;
-        checkDisk();
+        diskCheck.include(store);
+        if (snapshotting != null) {
+            snapshotting.stampedFiles().forEach(diskCheck::include);
+        }
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
         nextUpkeepNanos = startNanos;
@@ -177,7 +180,7 @@ public final class Replica implements Duty {
                         store,
                         new PeersAnswers(),
                         () -> Optional.ofNullable(snapshotting)
-                                .filter(any -> diskCheck.hasOutputPassed())
+                                .filter(any -> diskCheck.isCurrent())
                                 .map(Snapshotting::archivedFiles),
                         node.background(),
                         mailbox));
@@ -194,15 +197,10 @@ public final class Replica implements Duty {
         int work = mailbox.poll();
         idleNanos = SETTLED_NAP_NANOS;
         answerPeersOnceChecked();
-        boolean coreWaits = follower == null || follower.isLentOut() || archiveHoldsCoreBack();
-        diskCheck.watch(nowNanos, coreWaits ? null : follower);
+        diskCheck.poll(nowNanos);
         if (follower != null) {
             superviseOrFence(nowNanos);
-        } else if (!diskCheck.hasPassed()) {
-            work += diskCheck.poll(nowNanos);
-        } else if (wantsCore && diskCheck.isOutOfDate()) {
-            checkDisk();
-        } else if (wantsCore && nowNanos - nextLoadNanos >= 0) {
+        } else if (wantsCore && diskCheck.allowsLoading() && nowNanos - nextLoadNanos >= 0) {
             load(nowNanos);
         }
         peers.expire(nowNanos);
@@ -223,10 +221,6 @@ public final class Replica implements Duty {
 
     private boolean archiveHoldsCoreBack() {
         return snapshotting != null && snapshotting.holdsCoreBack();
-    }
-
-    private void checkDisk() {
-        diskCheck.begin(store.stampedFiles(), snapshotting == null ? List.of() : snapshotting.stampedFiles());
     }
 
     private void answerPeersOnceChecked() {
@@ -318,7 +312,6 @@ public final class Replica implements Duty {
                     Long.MAX_VALUE,
                     () -> Long.MAX_VALUE);
         }
-        diskCheck.judgeOldOutputOnceCertified(follower);
         storage.update(follower, agreement.progress().current(nowNanos));
         lookForTwin();
         decideWhetherLive(nowNanos, warm);
@@ -391,8 +384,8 @@ public final class Replica implements Duty {
             rebuild(
                     "the archive has a gap that no other snapshotter can fill; replaying makes it again",
                     stopped -> {});
-        } else if (diskCheck.startedInOtherHistory(nowNanos, follower)) {
-            rebuild("its snapshot is not of this venue's history", stopped -> {});
+        } else if (diskCheck.restsOnOtherHistory(follower)) {
+            rebuild("it started from files that are not of this venue's history", stopped -> {});
         } else if (has(NodeRole.MATCHING)
                 && agreement.progress().reachedHead()
                 && !follower.summary().started()) {
@@ -408,14 +401,13 @@ public final class Replica implements Duty {
         CompletableFuture<SavedState> loading = snapshotting == null
                 ? loader.load(output, oldestRecord, fencing.disputedAt().orElse(Long.MAX_VALUE))
                 : snapshotting.load(loader, output, oldestRecord);
-        loading.thenCompose(diskCheck::judgeOldOutputBy)
-                .whenComplete((state, failure) -> mailbox.execute(() -> {
-                    if (failure == null) {
-                        followFrom(state);
-                    } else {
-                        haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
-                    }
-                }));
+        loading.whenComplete((state, failure) -> mailbox.execute(() -> {
+            if (failure == null) {
+                followFrom(state);
+            } else {
+                haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
+            }
+        }));
     }
 
     private void followFrom(SavedState state) {
@@ -423,7 +415,7 @@ public final class Replica implements Duty {
         long nowNanos = node.clock().nanoTime();
         LOG.info("following from {}", sequence);
         startedWithoutSnapshot = sequence == 0;
-        diskCheck.onLoaded(sequence);
+        diskCheck.onLoaded();
         follower = new Follower(
                 state,
                 node.config().id(),

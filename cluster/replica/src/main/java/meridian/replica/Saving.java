@@ -51,9 +51,7 @@ final class Saving {
     private boolean saveAndGiveBack(Follower follower) {
         if (copying == null) {
             Core core = follower.core();
-            copying = writer.isWriting()
-                    ? null
-                    : writer.save(follower.stampAt(core.sequence()), follower.lineage(), core::freeze);
+            copying = writer.isWriting() ? null : writer.save(follower.stampAt(core.sequence()), core::freeze);
         } else if (copying.isDone()) {
             Throwable damage = copying.handle((done, failure) -> failure).join();
             copying = null;

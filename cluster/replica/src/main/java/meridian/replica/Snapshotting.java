@@ -14,7 +14,7 @@ import meridian.replica.archive.ArchiveReplay;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.archive.OutputArchive;
 import meridian.replica.lineage.Stamp;
-import meridian.replica.lineage.StampedFile;
+import meridian.replica.lineage.StampedFiles;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
@@ -101,7 +101,7 @@ final class Snapshotting {
         return !outputs.hasRoom();
     }
 
-    List<StampedFile> stampedFiles() {
+    List<StampedFiles> stampedFiles() {
         return archive.stampedFiles();
     }
 
@@ -139,8 +139,7 @@ final class Snapshotting {
     void poll(long nowNanos, Follower follower, Progress progress, long oldestRecord) {
         archiveClock.poll(nowNanos);
         if (mayServe.getAsBoolean()) {
-            refill.poll(
-                    nowNanos, coreStart); // A chunk of this history would vouch for unjudged ones at the next start.
+            refill.poll(nowNanos, coreStart);
         }
         replay.poll(nowNanos, coreStart, oldestRecord, progress.current(nowNanos));
         CoreSummary core = follower.summary();

@@ -11,7 +11,6 @@ import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.snapshot.SavedState;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -37,7 +36,7 @@ class ProgressTest {
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
         follower = new Follower(
-                new SavedState(core, Stamp.EMPTY, Lineage.EMPTY),
+                new SavedState(core, Stamp.EMPTY),
                 1,
                 new SilentTail(),
                 CoreOutput.toNobody(),

@@ -151,24 +151,6 @@ public final class RelayTail implements StreamTail {
         }
     }
 
-    /**
-     * Whether a record with this number and time lies in a block with this digest. It may read a relay's files, and is not for
-     * a tail that is also polled.
-     */
-    public Verdict judge(long sequence, long digest, long timeNanos) {
-        Verdict verdict = Verdict.NOT_YET;
-        if (isInTouch()) {
-            for (LocalRelay relay : relays) {
-                Verdict said = relay.judge(sequence, digest, timeNanos, block, upkeepNanos);
-                if (said == Verdict.SAME_HISTORY || said == Verdict.OTHER_HISTORY) {
-                    return said;
-                }
-                verdict = said == Verdict.NOT_YET || verdict == Verdict.TOO_OLD ? verdict : said;
-            }
-        }
-        return verdict;
-    }
-
     @Override
     public void rewind(long sequence) {
         int at = opened.size() - 2;

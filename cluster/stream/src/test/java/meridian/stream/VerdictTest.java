@@ -12,7 +12,6 @@ import meridian.stream.block.Block;
 import meridian.stream.relay.ScratchRelay;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,26 +44,6 @@ class VerdictTest {
         relay.close();
         network.close();
         node.close();
-    }
-
-    /** A whole machine may come back with its old disk. */
-    @Test
-    void aRelayIsBelievedOnlyOnceItHasAddedABlock() {
-        assertThat(tail.judge(50, first.digest(), 0)).isEqualTo(Verdict.NOT_YET);
-        assertThat(tail.judge(50, first.digest() + 1, 0)).isEqualTo(Verdict.NOT_YET);
-
-        addABlock();
-
-        assertThat(tail.judge(50, first.digest(), 0)).isEqualTo(Verdict.SAME_HISTORY);
-        assertThat(tail.judge(50, first.digest() + 1, 0)).isEqualTo(Verdict.OTHER_HISTORY);
-    }
-
-    @Test
-    void whatLiesBeyondTheRelayIsOfAnotherHistoryOnlyIfItIsOlder() {
-        addABlock();
-
-        assertThat(tail.judge(500, 7, 0)).isEqualTo(Verdict.OTHER_HISTORY);
-        assertThat(tail.judge(500, 7, 1)).isEqualTo(Verdict.NOT_YET);
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.OutputKind;
+import meridian.stream.block.Timelines;
 import org.agrona.DirectBuffer;
 
 /**
@@ -43,12 +44,12 @@ public final class ArchiveImport implements OutputHandler {
      *
      * @param digest for the last chunk, the one that the stream's first block follows
      */
-    public void endChunk(long throughSequence, long timeNanos, long digest) throws IOException {
-        Chunk chunk = new Chunk(afterSequence, throughSequence, runningSeconds, 0);
+    public void endChunk(long throughSequence, long digest) throws IOException {
+        Chunk chunk = new Chunk(afterSequence, throughSequence, Timelines.NO_ID, runningSeconds, 0);
         for (OutputKind kind : OutputKind.values()) {
             Path directory = Files.createDirectories(ChunkStores.directoryOf(kind, nodeDirectory));
             Path file = chunk.uncertifiedPath(directory);
-            long bytes = files.write(file, new Stamp(throughSequence, digest, timeNanos, 0), batches.get(kind));
+            long bytes = files.write(file, new Stamp(throughSequence, digest, Timelines.NO_ID), batches.get(kind));
             messagesReadBack += reader.countMessages(file);
             Files.move(file, chunk.withBytes(bytes).path(directory));
         }

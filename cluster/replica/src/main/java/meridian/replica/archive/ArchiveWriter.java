@@ -102,7 +102,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         if (damage != null) {
             throw new DamagedStateException("output changed in memory on its way to the archive: " + damage);
         }
-        // Not among unjudged files: a chunk of this history would vouch for them at the next start.
+        // Not among unjudged files, one of which might seem to cover it.
         if (certifiedSequence != certified && mayPublish.getAsBoolean()) {
             certified = certifiedSequence;
         }
@@ -132,7 +132,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
 
     private OutputBatch onCut(ChunkStore store, Span records, OutputBatch batch) {
         Stamp stamp = lastRecord.stampAt(records.throughSequence());
-        Chunk chunk = new Chunk(records.afterSequence(), records.throughSequence(), lastRecord.runningSeconds(), 0);
+        Chunk chunk = new Chunk(
+                records.afterSequence(), records.throughSequence(), stamp.timelineId(), lastRecord.runningSeconds(), 0);
         unwritten.add(new Unwritten(store, chunk, stamp, batch));
         schedule();
         return Objects.requireNonNullElseGet(spares.poll(), OutputBatch::new);

@@ -2,6 +2,7 @@ package meridian.replica.archive;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -14,9 +15,10 @@ import net.jpountz.lz4.LZ4Factory;
  * compressed pages, then an index with each page's first message, then a footer; {@code docs/stream.md} has the layout.
  * Its name has all of these fields, so that a start opens no file however many there are.
  *
+ * @param timelineId that of its last record
  * @param second when its last record was made, in the venue's running time
  */
-record Chunk(long afterSequence, long throughSequence, long second, long bytes) {
+record Chunk(long afterSequence, long throughSequence, long timelineId, long second, long bytes) {
     static final int FORMAT = 0x4D52_4133;
     static final String FORMAT_NAME = "MRA3";
     static final int FOOTER_BYTES = 12;
@@ -28,7 +30,8 @@ record Chunk(long afterSequence, long throughSequence, long second, long bytes) 
     static final String UNCERTIFIED_SUFFIX = ".uncertified";
     static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-    private static final Pattern NAME = Pattern.compile("(0\\d{18})-(0\\d{18})-(\\d{1,18})-(\\d{1,18})\\.output");
+    private static final Pattern NAME =
+            Pattern.compile("(0\\d{18})-(0\\d{18})-(\\p{XDigit}{16})-(\\d{1,18})-(\\d{1,18})\\.output");
 
     static Optional<Chunk> named(Path file) {
         Matcher name = NAME.matcher(file.getFileName().toString());
@@ -36,17 +39,18 @@ record Chunk(long afterSequence, long throughSequence, long second, long bytes) 
                 ? Optional.of(new Chunk(
                         Long.parseLong(name.group(1)),
                         Long.parseLong(name.group(2)),
-                        Long.parseLong(name.group(3)),
-                        Long.parseLong(name.group(4))))
+                        HexFormat.fromHexDigitsToLong(name.group(3)),
+                        Long.parseLong(name.group(4)),
+                        Long.parseLong(name.group(5))))
                 : Optional.empty();
     }
 
     static Chunk describedAs(long[] fields) {
-        return new Chunk(fields[0], fields[1], fields[2], fields[3]);
+        return new Chunk(fields[0], fields[1], fields[2], fields[3], fields[4]);
     }
 
     long[] describe() {
-        return new long[] {afterSequence, throughSequence, second, bytes};
+        return new long[] {afterSequence, throughSequence, timelineId, second, bytes};
     }
 
     Span span() {
@@ -54,12 +58,18 @@ record Chunk(long afterSequence, long throughSequence, long second, long bytes) 
     }
 
     Chunk withBytes(long newBytes) {
-        return new Chunk(afterSequence, throughSequence, second, newBytes);
+        return new Chunk(afterSequence, throughSequence, timelineId, second, newBytes);
     }
 
     Path path(Path directory) {
-        return directory.resolve(
-                String.format(Locale.ROOT, "%019d-%019d-%d-%d.output", afterSequence, throughSequence, second, bytes));
+        return directory.resolve(String.format(
+                Locale.ROOT,
+                "%019d-%019d-%016x-%d-%d.output",
+                afterSequence,
+                throughSequence,
+                timelineId,
+                second,
+                bytes));
     }
 
     Path uncertifiedPath(Path directory) {

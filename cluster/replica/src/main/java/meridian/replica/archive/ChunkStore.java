@@ -13,11 +13,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
+import meridian.replica.lineage.StampedFiles;
+import meridian.stream.Verdict;
+import meridian.stream.block.Timelines;
 
 /** The certified chunks of one directory. Any thread may look. The rest blocks on the disk. */
-final class ChunkStore {
+final class ChunkStore implements StampedFiles {
     /** Each new chunk pushes out about one. */
     private static final int MOST_SPARES = 4;
 
@@ -29,6 +33,9 @@ final class ChunkStore {
     private final StreamIndex index = new StreamIndex();
     private final ChunkReader reader = new ChunkReader();
     private volatile long replayableAfter;
+
+    /** Found on the disk within others, which may yet turn out to be of another history. */
+    private final List<Chunk> overlapped = new ArrayList<>();
 
     /** The chunks that end before this record were found on the disk, and are not in the index yet. */
     private long unindexedBefore;
@@ -49,7 +56,7 @@ final class ChunkStore {
         }
         found.sort(Comparator.comparingLong(Chunk::throughSequence).thenComparingLong(Chunk::afterSequence));
         for (Chunk chunk : found) {
-            retire(holdings.add(chunk));
+            overlapped.addAll(holdings.add(chunk));
         }
         givenUp = new GivenUp(directory, others);
         if (givenUp.through() >= holdings.throughSequence()) {
@@ -166,16 +173,37 @@ final class ChunkStore {
         givenUp.note(sequence);
     }
 
-    /** For chunks of another history. Their records then count as a gap, or as yet to come. */
-    synchronized void moveOut(List<Chunk> foreign, Path to) throws IOException {
+    @Override
+    public boolean isEmpty() {
+        return throughSequence() == 0;
+    }
+
+    /** Their records then count as a gap, or as yet to come. */
+    @Override
+    public synchronized List<Long> moveForeignOnes(Timelines history, Path aside) throws IOException {
+        List<Chunk> foreign = Stream.concat(holdings.all().stream(), overlapped.stream())
+                .filter(chunk -> history.judge(chunk.timelineId(), chunk.throughSequence()) == Verdict.OTHER_HISTORY)
+                .toList();
+        if (!foreign.isEmpty()) {
+            moveOut(foreign, aside);
+            overlapped.removeAll(foreign);
+        }
+        for (Chunk chunk : overlapped) {
+            retire(holdings.add(chunk));
+        }
+        overlapped.clear();
+        return foreign.stream().map(Chunk::throughSequence).toList();
+    }
+
+    private void moveOut(List<Chunk> foreign, Path aside) throws IOException {
         givenUp.forget();
         holdings.disown(foreign);
         index.clear();
         unindexedBefore = Long.MAX_VALUE;
-        Path aside = Files.createDirectories(to.resolve(directory.getFileName()));
+        Path to = Files.createDirectories(aside.resolve(directory.getFileName()));
         for (Chunk chunk : foreign) {
             if (Files.exists(chunk.path(directory))) {
-                Files.move(chunk.path(directory), chunk.path(aside), REPLACE_EXISTING);
+                Files.move(chunk.path(directory), chunk.path(to), REPLACE_EXISTING);
             }
         }
     }

@@ -2,7 +2,6 @@ package meridian.replica.archive;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,7 @@ import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.replica.lineage.Stamp;
-import meridian.replica.lineage.StampedFile;
+import meridian.replica.lineage.StampedFiles;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.OutputKind;
 import meridian.replica.peer.PeerClient;
@@ -134,30 +133,8 @@ public final class OutputArchive {
         return stores;
     }
 
-    /** They share a reader, and so are for one thread at a time. */
-    public List<StampedFile> stampedFiles() {
-        ChunkReader reader = new ChunkReader();
-        return stores.all().stream()
-                .<StampedFile>flatMap(
-                        each -> each.holdings().all().stream().map(chunk -> new ChunkFile(each, reader, chunk)))
-                .toList();
-    }
-
-    private record ChunkFile(ChunkStore store, ChunkReader reader, Chunk chunk) implements StampedFile {
-        @Override
-        public long sequence() {
-            return chunk.throughSequence();
-        }
-
-        @Override
-        public Stamp readStamp() throws IOException {
-            return reader.stampOf(chunk.path(store.directory()));
-        }
-
-        @Override
-        public void moveInto(Path directory) throws IOException {
-            store.moveOut(List.of(chunk), directory);
-        }
+    public List<StampedFiles> stampedFiles() {
+        return List.copyOf(stores.all());
     }
 
     /** @param isForeign whether a stamp is known to be of another history. It is asked on the replica's thread */

@@ -2,13 +2,12 @@ package meridian.replica.snapshot;
 
 import meridian.core.Core;
 import meridian.protocol.OutputHandler;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
 
 /** A core that has been loaded, and the history that it belongs to. */
-public record SavedState(Core core, Stamp stamp, Lineage lineage) {
+public record SavedState(Core core, Stamp stamp) {
     public static SavedState empty(OutputHandler outputs) {
-        return new SavedState(new Core(outputs), Stamp.EMPTY, Lineage.EMPTY);
+        return new SavedState(new Core(outputs), Stamp.EMPTY);
     }
 
     public long sequence() {

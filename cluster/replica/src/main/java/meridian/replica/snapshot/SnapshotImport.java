@@ -3,8 +3,8 @@ package meridian.replica.snapshot;
 import java.nio.file.Path;
 import meridian.core.Core;
 import meridian.core.snapshot.FrozenState;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
+import meridian.stream.block.Timelines;
 
 /** Gives a replica that is not running a state which no record of its stream leads to, as after a migration. */
 public final class SnapshotImport {
@@ -17,10 +17,9 @@ public final class SnapshotImport {
      */
     public static Path write(Path nodeDirectory, Core core, long digest) {
         SnapshotStore store = new SnapshotStore(nodeDirectory.resolve("snapshots"));
-        Lineage lineage = Lineage.EMPTY.with(1, 0, 0);
-        Stamp stamp = new Stamp(core.sequence(), digest, core.timeNanos(), lineage.originNanos());
+        Stamp stamp = new Stamp(core.sequence(), digest, Timelines.NO_ID);
         try (FrozenState state = core.freeze()) {
-            store.publish(store.writeDraft(state, stamp, lineage), core.sequence());
+            store.publish(store.writeDraft(state, stamp), core.sequence());
         }
         return store.file(core.sequence());
     }

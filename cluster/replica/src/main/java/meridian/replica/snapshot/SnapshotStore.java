@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -29,15 +30,15 @@ import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
 import meridian.protocol.OutputHandler;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
-import meridian.replica.lineage.StampedFile;
+import meridian.replica.lineage.StampedFiles;
+import meridian.stream.block.Timelines;
 
 /**
  * A directory of snapshots. A file is the core's own snapshot, a {@link SnapshotTrailer} and a CRC-32C of both. It is a draft until it is
  * known to be whole and certified, and only then takes its real name. Every method blocks.
  */
-public final class SnapshotStore {
+public final class SnapshotStore implements StampedFiles {
     private static final Pattern NAME = Pattern.compile("(\\d{19})\\.snapshot");
     private static final Pattern UNCERTIFIED = Pattern.compile("(\\d{19})\\.uncertified");
     private static final Pattern SUSPECT = Pattern.compile("(\\d{19})\\.suspect");
@@ -113,26 +114,39 @@ public final class SnapshotStore {
         return unchecked(() -> SnapshotTrailer.stampOf(file));
     }
 
-    /** Every state that is or may yet be on offer. */
-    public List<StampedFile> stampedFiles() {
-        return Stream.of(
-                        LongStream.of(list()).mapToObj(held -> new StateFile(held, file(held))),
-                        LongStream.of(allUncertified()).mapToObj(held -> new StateFile(held, uncertifiedFile(held))),
-                        LongStream.of(suspects()).mapToObj(held -> new StateFile(held, suspectFile(held))))
-                .<StampedFile>flatMap(kind -> kind)
-                .toList();
+    @Override
+    public boolean isEmpty() {
+        return states().isEmpty();
     }
 
-    private record StateFile(long sequence, Path path) implements StampedFile {
-        @Override
-        public Stamp readStamp() throws IOException {
-            return SnapshotTrailer.stampOf(path);
+    @Override
+    public List<Long> moveForeignOnes(Timelines history, Path aside) throws IOException {
+        List<Long> moved = new ArrayList<>();
+        for (Path file : states()) {
+            Stamp stamp;
+            try {
+                stamp = SnapshotTrailer.stampOf(file);
+            } catch (IOException damagedOrRetired) {
+                continue; // It fails its checksum too, and is reported and replaced for that.
+            }
+            if (stamp.isForeignTo(history) && Files.exists(file)) {
+                Files.move(
+                        file,
+                        Files.createDirectories(aside).resolve(file.getFileName()),
+                        StandardCopyOption.REPLACE_EXISTING);
+                moved.add(stamp.sequence());
+            }
         }
+        return moved;
+    }
 
-        @Override
-        public void moveInto(Path directory) throws IOException {
-            Files.move(path, directory.resolve(path.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-        }
+    /** Every state that is or may yet be on offer. */
+    private List<Path> states() {
+        return files().stream()
+                .filter(file -> Stream.of(NAME, UNCERTIFIED, SUSPECT)
+                        .anyMatch(names ->
+                                names.matcher(file.getFileName().toString()).matches()))
+                .toList();
     }
 
     static void verify(Path file) {
@@ -159,13 +173,13 @@ public final class SnapshotStore {
         return unchecked(() -> Files.createTempFile(Files.createDirectories(directory), null, ".draft"));
     }
 
-    Path writeDraft(FrozenState state, Stamp stamp, Lineage lineage) {
+    Path writeDraft(FrozenState state, Stamp stamp) {
         Path draft = newDraft();
         try (FileChannel channel = openOverSpare(draft)) {
             OutputStream file = SharedDisk.inBursts(Channels.newOutputStream(channel));
             CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
             state.writeSnapshot(checked);
-            SnapshotTrailer.write(stamp, lineage, checked);
+            SnapshotTrailer.write(stamp, checked);
             checked.flush();
             new DataOutputStream(file).writeInt((int) checked.getChecksum().getValue());
             file.flush();

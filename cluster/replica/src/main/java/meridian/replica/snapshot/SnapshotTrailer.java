@@ -1,7 +1,6 @@
 package meridian.replica.snapshot;
 
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -10,24 +9,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import meridian.core.Core;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
 
-/** What follows the core's bytes: the lineage, then the stamp with a checksum of its own, so that it can be read alone. */
+/** What follows the core's bytes: the stamp with a checksum of its own, so that it can be read alone. */
 final class SnapshotTrailer {
     private static final int CHECKED_STAMP_BYTES = Stamp.BYTES + Integer.BYTES;
 
     private SnapshotTrailer() {}
 
-    static void write(Stamp stamp, Lineage lineage, OutputStream out) throws IOException {
-        lineage.writeTo(new DataOutputStream(out));
+    static void write(Stamp stamp, OutputStream out) throws IOException {
         ByteBuffer bytes = stamp.writeTo(ByteBuffer.allocate(CHECKED_STAMP_BYTES));
         out.write(bytes.putInt(checksum(bytes)).array());
     }
 
     static SavedState readAfter(Core core, InputStream in) throws IOException {
-        Lineage lineage = Lineage.readFrom(new DataInputStream(in));
-        return new SavedState(core, readStamp(in), lineage);
+        return new SavedState(core, readStamp(in));
     }
 
     static Stamp stampOf(Path file) throws IOException {

@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import meridian.core.snapshot.FrozenState;
 import meridian.platform.Node;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
 
 /** Copies a core that has stopped, encodes and saves the copy while the core goes on, and publishes the file once the witnesses have certified that number. */
@@ -45,11 +44,11 @@ public final class SnapshotWriter {
      * Nothing may touch the core until the result is complete, and the writer must not be {@link #isWriting writing}. It fails
      * if the core turns out to be damaged.
      */
-    public CompletableFuture<Void> save(Stamp stamp, Lineage lineage, Supplier<FrozenState> core) {
+    public CompletableFuture<Void> save(Stamp stamp, Supplier<FrozenState> core) {
         long startNanos = node.clock().nanoTime();
         return sources.inBackground(() -> copyOf(core, stamp.sequence())).thenAccept(copy -> {
             stoppedMillis = TimeUnit.NANOSECONDS.toMillis(node.clock().nanoTime() - startNanos);
-            copy.ifPresent(state -> write(state, stamp, lineage));
+            copy.ifPresent(state -> write(state, stamp));
         });
     }
 
@@ -68,13 +67,13 @@ public final class SnapshotWriter {
         return writing;
     }
 
-    private void write(FrozenState copy, Stamp stamp, Lineage lineage) {
+    private void write(FrozenState copy, Stamp stamp) {
         long sequence = stamp.sequence();
         int core = cores;
         writing = true;
         sources.inBackground(() -> {
                     try (copy) {
-                        return store.writeDraft(copy, stamp, lineage);
+                        return store.writeDraft(copy, stamp);
                     }
                 })
                 .whenComplete((file, failure) -> {

@@ -119,7 +119,7 @@ class ChunkReuseTest {
             batch.add(STREAM, number, message, 0, message.capacity());
         }
         long through = after + Math.max(1, messages);
-        Chunk chunk = new Chunk(after, through, 0, 0);
+        Chunk chunk = new Chunk(after, through, 0, 0, 0);
         return chunk.withBytes(writer.write(store.placeFor(chunk), Stamp.EMPTY, batch));
     }
 

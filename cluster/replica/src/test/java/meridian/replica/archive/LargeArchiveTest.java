@@ -14,12 +14,14 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import meridian.protocol.Channel;
 import meridian.replica.lineage.Stamp;
+import meridian.stream.block.Timelines;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Days of output are many chunks. */
 class LargeArchiveTest {
+    private static final long TIMELINE = 7;
     private static final long BUSY = StreamId.of(Channel.RESPONSE, 1);
     private static final long QUIET = StreamId.of(Channel.RESPONSE, 2);
 
@@ -30,18 +32,36 @@ class LargeArchiveTest {
 
     /** The files are empty, so any that was opened would be found damaged. */
     @Test
-    void aStartOpensNoChunk() throws IOException {
+    void aStartJudgesEveryChunkAndOpensNone() throws IOException {
         Path directory = Files.createDirectory(home.resolve("output"));
         for (long record = 0; record < 5_000; record++) {
             Files.createFile(chunk(record, record + 1).withBytes(1_000).path(directory));
         }
 
-        Holdings holdings = open().holdings();
+        ChunkStore store = open();
+        Timelines history = Timelines.NONE.then(TIMELINE, 1, 0).then(TIMELINE + 1, 4_001, 0);
+        assertThat(store.moveForeignOnes(history, home.resolve("aside")))
+                .hasSize(1_000)
+                .startsWith(4_001L);
+        Holdings holdings = store.holdings();
 
         assertThat(damaged).isEmpty();
-        assertThat(holdings.bytes()).isEqualTo(5_000_000);
-        assertThat(holdings.gaps(0, 5_000)).isEmpty();
+        assertThat(holdings.bytes()).isEqualTo(4_000_000);
+        assertThat(holdings.gaps(0, 5_000)).containsExactly(new Span(4_000, 5_000));
         assertThat(holdings.madeBefore(1_235)).isEqualTo(1_234);
+    }
+
+    @Test
+    void noChunkIsDeletedForOneOfAnotherHistoryThatCoversIt() throws IOException {
+        Path directory = Files.createDirectory(home.resolve("output"));
+        Files.createFile(new Chunk(0, 100, TIMELINE + 1, 0, 0).path(directory));
+        Path ours = Files.createFile(chunk(10, 20).path(directory));
+
+        ChunkStore store = open();
+        store.moveForeignOnes(Timelines.NONE.then(TIMELINE, 1, 0), home.resolve("aside"));
+
+        assertThat(store.holdings().all()).containsExactly(chunk(10, 20));
+        assertThat(ours).exists();
     }
 
     @Test
@@ -129,6 +149,6 @@ class LargeArchiveTest {
 
     /** Each record takes a second. */
     private static Chunk chunk(long after, long through) {
-        return new Chunk(after, through, through, 0);
+        return new Chunk(after, through, TIMELINE, through, 0);
     }
 }

@@ -129,7 +129,7 @@ final class SimulatedArchives {
             @Override
             public Stamp stampAt(long sequence) {
                 Random bits = new Random(sequence);
-                return new Stamp(sequence, bits.nextLong(), bits.nextLong(), bits.nextLong());
+                return new Stamp(sequence, bits.nextLong(), 1);
             }
 
             @Override

@@ -14,7 +14,6 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.node.LiveNode;
-import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The test plays the replica's thread, so it knows what has been done when the core may go on. */
 class SnapshotWriterTest {
     private static final long SEQUENCE = 7;
-    private static final Stamp STAMP = new Stamp(SEQUENCE, 0, 0, 0);
+    private static final Stamp STAMP = new Stamp(SEQUENCE, 0, 0);
 
     private final BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
     private final Core core = new Core((channel, key, number, message, offset, length) -> {});
@@ -50,7 +49,7 @@ class SnapshotWriterTest {
 
     @Test
     void theCoreGoesOnBeforeItsCopyHasBeenWritten() throws InterruptedException {
-        CompletableFuture<Void> stop = writer.save(STAMP, Lineage.EMPTY, core::freeze);
+        CompletableFuture<Void> stop = writer.save(STAMP, core::freeze);
         runUntil(stop::isDone);
 
         assertThat(stop).isCompleted();
@@ -62,7 +61,7 @@ class SnapshotWriterTest {
     /** A stop that fails is taken for damage, and fences the replica. */
     @Test
     void aWantOfMemoryForTheCopyFailsOnlyThatSnapshot() throws InterruptedException {
-        CompletableFuture<Void> stop = writer.save(STAMP, Lineage.EMPTY, () -> {
+        CompletableFuture<Void> stop = writer.save(STAMP, () -> {
             throw new OutOfMemoryError("Cannot reserve direct buffer memory");
         });
         runUntil(stop::isDone);
@@ -70,13 +69,13 @@ class SnapshotWriterTest {
         assertThat(stop).isCompleted();
         assertThat(node.admin().status().get("events").toString()).contains("snapshot_failed");
         assertThat(writer.isWriting()).isFalse();
-        writer.save(STAMP, Lineage.EMPTY, core::freeze);
+        writer.save(STAMP, core::freeze);
         expectPublication();
     }
 
     @Test
     void damageFailsTheStop() throws InterruptedException {
-        CompletableFuture<Void> stop = writer.save(STAMP, Lineage.EMPTY, () -> {
+        CompletableFuture<Void> stop = writer.save(STAMP, () -> {
             throw new DamagedStateException("a row does not match its seal");
         });
         runUntil(stop::isDone);

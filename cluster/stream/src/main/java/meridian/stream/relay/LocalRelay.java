@@ -5,7 +5,6 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import meridian.stream.StreamTail.AttestationHandler;
-import meridian.stream.Verdict;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.SegmentReader;
@@ -27,7 +26,6 @@ public final class LocalRelay implements AutoCloseable {
     private Timelines timelines = Timelines.NONE;
     private long heartbeat;
     private boolean beating;
-    private long sequenceWhenFound;
     private long filesDueNanos;
 
     public LocalRelay(Path directory, RelayConnection connection, long nowNanos) {
@@ -51,7 +49,6 @@ public final class LocalRelay implements AutoCloseable {
                 live = LiveFile.openForReading(published);
                 attestations = new BroadcastReceiver(live.attestations());
                 heartbeat = live.heartbeat();
-                sequenceWhenFound = lastSequence();
             }
         } catch (IOException | InvalidPathException stoppedOrWiped) {
             close();
@@ -82,32 +79,6 @@ public final class LocalRelay implements AutoCloseable {
         filesDueNanos = nowNanos + RETRY_NANOS;
         connection.reportDamage(sequence);
         return false;
-    }
-
-    /**
-     * A relay may have died before histories parted, so its word counts only once it has been seen to add a block that
-     * the sequencers vouch for. Time never goes back within a history, so it settles what lies beyond
-     * the relay's last record.
-     */
-    public Verdict judge(long sequence, long digest, long timeNanos, Block block, long nowNanos) {
-        long last = lastSequence();
-        long oldest = oldestSequence();
-        if (last <= sequenceWhenFound || last < oldest) {
-            return Verdict.NOT_YET;
-        }
-        if (sequence + 1 < oldest) {
-            return Verdict.TOO_OLD;
-        }
-        long nearest = Math.min(Math.max(sequence, oldest), last);
-        if (!readRecent(nearest, block) && !readOld(nearest, block, nowNanos)) {
-            return sequence > last ? Verdict.NOT_YET : Verdict.UNREADABLE;
-        }
-        files.close(); // Or the segment would keep its space after retention has deleted it.
-        if (sequence > last) {
-            return block.timeNanos() > timeNanos ? Verdict.OTHER_HISTORY : Verdict.NOT_YET;
-        }
-        long trueDigest = block.contains(sequence) ? block.digest() : block.previousDigest();
-        return digest == trueDigest ? Verdict.SAME_HISTORY : Verdict.OTHER_HISTORY;
     }
 
     public int pollAttestations(AttestationHandler handler) {

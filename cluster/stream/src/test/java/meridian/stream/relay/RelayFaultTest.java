@@ -15,7 +15,6 @@ import meridian.stream.Disks;
 import meridian.stream.History;
 import meridian.stream.RelayTail;
 import meridian.stream.StreamCluster;
-import meridian.stream.Verdict;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
@@ -302,7 +301,7 @@ class RelayFaultTest {
             assertThat(cluster.number("relay-1", "sequence")).isEqualTo(1_000);
             assertThat(cluster.number("relay-1", "stream_trusted")).isZero();
             assertThat(cluster.number("relay-2", "stream_trusted")).isZero();
-            assertThat(((RelayTail) cluster.tail()).judge(1_500, 0, 0)).isEqualTo(Verdict.NOT_YET);
+            assertThat(cluster.tail().timelines()).isEmpty();
 
             cluster.stop("relay-1", "relay-2");
             IoUtil.delete(cluster.config("relay-1").directory().toFile(), false);
