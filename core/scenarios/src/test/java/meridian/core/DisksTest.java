@@ -75,6 +75,24 @@ class DisksTest {
     }
 
     @Test
+    void nobodyIsLiquidatedUntilThereIsRoomAgain() {
+        venue.trade(venue.open(3, 10_000), bob, 1, 1_000, PRICE);
+        report(DiskLevel.Full, 1, 2);
+        send.index(1, 91);
+        send.silenceRisk();
+
+        for (int tick = 0; tick < 80; tick++) {
+            send.advance(SECONDS.toNanos(1) / 10);
+            send.tick();
+        }
+        assertThat(venue.core.account(3).liquidationCount()).isZero();
+
+        report(DiskLevel.Ample, 1, 2);
+        send.tick();
+        assertThat(venue.core.account(3).liquidationCount()).isOne();
+    }
+
+    @Test
     void neitherAnOutageNorAStepOfTheClocksUsesUpTheRetentionPeriod() {
         long before = storage().keepFromSecond();
         send.advance(DAYS.toNanos(30));

@@ -192,7 +192,7 @@ public final class Liquidations {
     }
 
     void onTick() {
-        if (!state.riskWatch.isCurrent()) {
+        if (!state.riskWatch.isCurrent() && state.storage.diskLevel() != DiskLevel.Full) {
             callRollUnasked();
         }
         state.positions.holders.forgetUnused(state.venue.nowNanos());

@@ -72,7 +72,7 @@ final class Liquidation {
     }
 
     void onTick() {
-        if (venue.riskIsCurrent()) {
+        if (venue.riskIsCurrent() || venue.disks.areFull()) {
             return;
         }
         int first = lastCalledId + 1;
