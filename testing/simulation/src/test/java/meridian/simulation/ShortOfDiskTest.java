@@ -23,6 +23,7 @@ class ShortOfDiskTest {
 
     private Venue venue;
     private Simulation simulation;
+    private long retainedMessages;
 
     @ParameterizedTest
     @EnumSource(Layout.class)
@@ -74,6 +75,21 @@ class ShortOfDiskTest {
         assertThat(oldestRecord()).isGreaterThan(1);
     }
 
+    @Test
+    void historyThatIsPastThePeriodGoesBeforeAnyOrderIsRefused() {
+        retainedMessages = 1_000_000_000;
+        open(Layout.COMPACT, 1);
+        runFor(25);
+        assertThat(oldestRecord()).isOne();
+
+        long nearlyLow = venue.cluster.bytes(Setting.DISK_LOW_MB) * 7 / 5;
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> nearlyLow));
+        runFor(20);
+
+        assertThat(oldestRecord()).isGreaterThan(1);
+        assertThat(level()).isZero();
+    }
+
     /** Their own cores stand still, and so would never see the period end. */
     @Test
     void snapshottersThatWaitForRoomMakeItOnceThePeriodIsOver() {
@@ -119,7 +135,8 @@ class ShortOfDiskTest {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
             settings.put(Setting.INITIAL_RETENTION_S, retentionSeconds);
             settings.put(Setting.SNAPSHOT_EVERY_S, 10L);
-            settings.put(Setting.RETAIN_MESSAGES, 0L);
+            settings.put(Setting.RETAIN_MESSAGES, retainedMessages);
+if (retainedMessages > 0) { settings.put(Setting.RETAIN_MB, 65_536L); }
             settings.put(Setting.OUTPUT_ARCHIVE_MB, 4_096L);
             settings.put(Setting.DISK_LOW_MB, 128L);
             settings.put(Setting.DISK_FULL_MB, 64L);

@@ -17,6 +17,11 @@ public record DiskMarks(long lowBytes, long fullBytes) {
         return new DiskMarks(Math.max(full, mark(node, Setting.DISK_LOW_MB, size / LOW_SHARE_OF_DISK)), full);
     }
 
+    /** Whether what need not be kept should go now, before any order is refused. */
+    public boolean isNearlyLow(long freeBytes) {
+        return freeBytes < lowBytes + lowBytes / 2;
+    }
+
     /** What an operator has chosen stands. Some file systems report no size at all. */
     private static long mark(Node node, Setting setting, long shareBytes) {
         long bytes = node.cluster().bytes(setting);

@@ -12,17 +12,16 @@ import meridian.platform.disk.DiskMarks;
 final class ArchiveRoom {
     private final LongSupplier freeBytes;
     private final long floorBytes;
-    private final long lowBytes;
+    private final DiskMarks marks;
     private final Ballast ballast;
     private volatile long measuredBytes = Long.MAX_VALUE;
 
     /** The floor is below the mark at which a sequencer on the same disk halts the venue, so that the cancels of a halt are archived. */
     ArchiveRoom(Node node, LongSupplier freeBytes, long batchBytes) {
         this.freeBytes = freeBytes;
-        DiskMarks marks = DiskMarks.of(node);
+        marks = DiskMarks.of(node);
         ballast = new Ballast(node, marks);
         floorBytes = Math.max(marks.fullBytes() / 2, 2 * batchBytes);
-        lowBytes = marks.lowBytes() + floorBytes;
     }
 
     /** Blocks on the disk, and returns whether there is room. */
@@ -41,8 +40,8 @@ final class ArchiveRoom {
         return measuredBytes < floorBytes;
     }
 
-    /** Whether what need not be kept should go, before a sequencer on the same disk has orders refused. */
+    /** Whether what need not be kept should go. */
     boolean isLow() {
-        return measuredBytes < lowBytes;
+        return isLacking() || marks.isNearlyLow(measuredBytes);
     }
 }

@@ -19,7 +19,9 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.platform.disk.DiskMarks;
 import meridian.platform.disk.DiskRoom;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.replica.snapshot.SnapshotSources.Copy;
 import meridian.stream.ingress.Ingress;
 import meridian.stream.log.StreamSize;
@@ -73,6 +75,7 @@ public final class SnapshotKeeper {
     private long scarceRounds;
     private long roundsWithoutSnapshotters;
     private boolean startIsMirrored;
+    private volatile boolean disksAreLow;
     private volatile long newestHeld;
     private volatile boolean hasRoom;
     private volatile boolean hasAnyRoom;
@@ -122,6 +125,9 @@ public final class SnapshotKeeper {
                         check.checkSome(oldestRecord);
                         lastState.check();
                     }
+                    disksAreLow = storage.diskLevel() != DiskLevel.Ample
+                            || DiskMarks.of(node)
+                                    .isNearlyLow(node.freeBytes(node.config().directory()));
                     hasAnyRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
                     hasRoom = DiskRoom.hasRoomFor(node.config().directory(), stateBytes.getAsLong());
                     if (round % (1 + streamSize.segments() / SEGMENTS_MEASURED_PER_ROUND) == 0) {
@@ -168,8 +174,9 @@ public final class SnapshotKeeper {
                 : CompletableFuture.completedFuture(Long.MAX_VALUE);
     }
 
+    /** What is past the retention period is worth keeping, but not at the price of refusing orders. */
     private long windowStart(long head) {
-        return Math.max(0, head - node.cluster().get(Setting.RETAIN_MESSAGES));
+        return disksAreLow ? head : Math.max(0, head - node.cluster().get(Setting.RETAIN_MESSAGES));
     }
 
     private long excessThrough() {
