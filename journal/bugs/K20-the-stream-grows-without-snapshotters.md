@@ -1,6 +1,6 @@
 # K20: The stream grew until the disk was full while no snapshotter ran
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
 
@@ -62,6 +62,7 @@ The test that pinned the dropping now has that setting.
 The cost is a snapshotter, and in the compact layout a risk replica, that waits until an operator makes room. Certified output still goes by [K5](K5-undelivered-output-was-dropped-by-size.md)'s rule, after an alert, whenever the disk has less than
 `output_reserve_mb`. That takes in what was archived before the absence, and the end of the replay. So the [runbook](../../docs/runbooks/full-disk.md) says how much room to make first.
 
-## Still open
+## The fix that ended it
 
-If no snapshotter runs for so long that the stream fills a disk, that disk's sequencer or relay stops until an operator makes room, and a snapshotter that starts before there is enough drops its older undelivered output; `drop_unarchived_history` loses clients' output in place of the stop. No fix can avoid both the stop and the loss: `AbsentSnapshottersTest.theStreamNeverFillsADisk`.
+All of the above still answered a shortage by deleting. Output is now [kept for a stated time](../225-keeping-output-for-a-stated-time.md), and the dropping, its settings and its tests are deleted.
+The venue now pages, then takes only closing orders, and then halts before a disk is full, and goes on by itself when there is room. `ShortOfDiskTest.theStreamFillsNoDiskWhileTheSnapshottersAreAway` shows it.

@@ -1,6 +1,6 @@
 # P25: A risk replica was ready only 33 s after every node had been killed
 
-Status: open.
+Status: fixed.
 
 Found by: the tester who runs the outsider, in [run 157](../201-margin-feeds-and-foreign-disks.md#every-run) of `outages`.
 
@@ -20,14 +20,8 @@ The logs do not say when the first new block came in run 157, so we cannot tell 
 
 ## Fix
 
-None. The replay could go on during the election if files were judged without a new block. But a new block is what shows that a relay has the sequencers' history, and not one that an operator has since cut short.
-The relay would have to hold its last block against a majority, and tell replicas for how long that holds. A mistake there loads another history, which is worse than the wait.
+Files are [judged by timeline](../226-judging-files-by-timeline.md). A relay has a majority's word for the timelines without a leader, so loading and the election overlap.
 
 ## Test
 
-`StartInAnOutageTest.aReplicaNeedNotWaitForTheElectionToJudgeItsFiles` is expected to fail. It shows the wait, and not the 33 s, for which the outsider's `everything-killed` is the scene.
-
-## Still open
-
-After every node has been killed, a replica that has files may begin to load only once the sequencers have elected a leader, so the two times add up. On full processors a risk replica once took 33 s to be ready, where 30 are promised, and the venue has taken 20 s where the benchmark allows 15 or 16; nothing was lost.
-`StartInAnOutageTest.aReplicaNeedNotWaitForTheElectionToJudgeItsFiles` shows the wait.
+`StartInAnOutageTest.aReplicaNeedNotWaitForTheElectionToJudgeItsFiles` failed before. It shows the wait, and not the 33 s, for which the outsider's `everything-killed` is the scene.

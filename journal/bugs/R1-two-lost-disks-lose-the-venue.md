@@ -63,6 +63,11 @@ The reserve also made restarts slower. While no snapshotter ran, a replica repla
 
 The replicas of one machine renew their reserves at about the same time, and each asks only for room for its own. That was read, and not run at size.
 
+## Output that was lost with both archives
+
+The stream could be far shorter than the archives, so losing both lost the output between. Both are now [kept for the same period](../225-keeping-output-for-a-stated-time.md), and a third replica holds the snapshots at the stream's start.
+A replay then makes the whole period's output again (`ShortOfDiskTest.theWholePeriodsOutputIsMadeAgainAfterBothArchivesAreLost`).
+
 ## Why the rest needs an operator
 
 What is left is a survivor with no certified snapshot of its own, so that its core is the only copy. A core applies a record before the witnesses have spoken of it, and cannot go back.

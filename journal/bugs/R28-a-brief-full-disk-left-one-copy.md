@@ -1,6 +1,6 @@
 # R28: A disk that was full for seconds left one copy of undelivered fills
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -42,6 +42,7 @@ A tester found that with a reserve under 64 MB it then waited for room that upke
 **Output that was thinned during a replay expired early,** since it was dated by the core's time, which then lay in the past. An engine that was heard of meanwhile was forgotten early for the same reason.
 Neither is now dated until the core has caught up. `UndeliveredOutputTest.whatIsThinnedDuringAReplayHasItsWholeDay` and `anEngineThatIsHeardOfDuringAReplayHasItsWholeDayToo` failed before.
 
-## Still open
+## The fix that ended it
 
-While every snapshotter's disk is full at once, the undelivered output that they drop for room is `gone`, and for good if the stream drops its records meanwhile. `UndeliveredOutputTest.itIsNotGoneWhileEveryDiskIsFull` shows that its owner is told so.
+All of the above still answered a shortage by deleting. Output is now [kept for a stated time](../225-keeping-output-for-a-stated-time.md), and the dropping, its settings and its tests are deleted.
+A snapshotter with a full disk now waits, and drops nothing. `RetentionPeriodTest.theyStayToTheLastSecondAndThenGo` and `theCoreWaitsBeforeTheDiskIsFullAndLosesNothing` show it.
