@@ -351,7 +351,7 @@ class OtherHistoryTest {
             Path directory = replica.config().directory().resolve(name);
             try (Stream<Path> files = Files.isDirectory(directory) ? Files.walk(directory) : Stream.empty()) {
                 for (Path file : files.toList()) {
-                    if (file.getFileName().toString().matches("[\\d-]+\\.(snapshot|uncertified|output)")) {
+                    if (file.getFileName().toString().matches("[\\p{XDigit}-]+\\.(snapshot|uncertified|output)")) {
                         found.put(name + "/" + file.getFileName(), Files.readAllBytes(file));
                     }
                 }

@@ -136,7 +136,9 @@ class ShortOfDiskTest {
             settings.put(Setting.INITIAL_RETENTION_S, retentionSeconds);
             settings.put(Setting.SNAPSHOT_EVERY_S, 10L);
             settings.put(Setting.RETAIN_MESSAGES, retainedMessages);
-if (retainedMessages > 0) { settings.put(Setting.RETAIN_MB, 65_536L); }
+            if (retainedMessages > 0) {
+                settings.put(Setting.RETAIN_MB, 65_536L);
+            }
             settings.put(Setting.OUTPUT_ARCHIVE_MB, 4_096L);
             settings.put(Setting.DISK_LOW_MB, 128L);
             settings.put(Setting.DISK_FULL_MB, 64L);

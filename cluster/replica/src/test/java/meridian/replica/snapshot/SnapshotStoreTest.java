@@ -1,5 +1,4 @@
 package meridian.replica.snapshot;
-import meridian.stream.block.Timelines;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import meridian.core.Core;
 import meridian.protocol.OutputHandler;
 import meridian.replica.lineage.Stamp;
+import meridian.stream.block.Timelines;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
