@@ -5,23 +5,35 @@
 
 Each line of input is `buy|sell INSTRUMENT PRICE QUANTITY`, in the instrument's integer units, `cancel ORDER_REF`, or
 `cancel-all INSTRUMENT`, where 0 means every instrument.
-Responses are printed as they are read. If a gateway fails, the client moves on and its request still executes once.
+Every response is printed once, as it comes. The next run begins with those that came in between, since the position is kept in a file:
+MERIDIAN_POSITION, or else one for this session and these addresses in ~/.local/state/meridian.
+For TLS, set MERIDIAN_TRUST to the venue's nodes.pem. Without TLS it connects only to loopback, unless MERIDIAN_INSECURE is 1.
+If a gateway fails, the client moves on and its request still executes once.
 If another client has sent requests in the same session meanwhile, this one stops with an error. So it does
 if the venue has lost a response that it has printed, as after a restore from a backup.
 """
 
 import collections
+import contextlib
+import ipaddress
 import os
+import pathlib
 import select
 import socket
+import ssl
 import struct
 import sys
 import time
+import zlib
+from collections.abc import Iterator
 
 PATIENCE_S = 0.7
+HANDSHAKE_S = PACKET_S = 3
+HEARTBEAT_S = 1
+LINGER_S = 0.2  # For the fills that follow the last outcome.
 ORDER_LIFETIME_NS = 1_500_000_000
 NEW_ORDER = 1
-FATAL_NOTICES = {"not_authorized", "gone", "in_the_future", "protocol_error", "skipped_id"}
+FATAL_NOTICES = {"not_authorized", "protocol_error", "skipped_id"}
 RESPONSES = {  # The fields that follow sequence, time and client order ID.
     100: ("LoggedIn", "<qii", "nextClientOrderId accountId epoch"),
     101: ("LoggedOut", "<i", "epoch"),
@@ -33,12 +45,123 @@ RESPONSES = {  # The fields that follow sequence, time and client order ID.
 }
 
 
+def crc32c(data: bytes) -> int:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def framed(packet: bytes) -> bytes:
+    return struct.pack(">H", len(packet)) + packet
+
+
+def sum_of(span: bytes) -> bytes:
+    return b"+sum=%08x" % crc32c(span)
+
+
+class Connection:
+    """SoupBinTCP packets. Beyond loopback they are under TLS or, if the user insists, followed by sums."""
+
+    def __init__(self, gateway: tuple[str, int]) -> None:
+        self.socket = socket.create_connection(gateway, PATIENCE_S)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.checked: collections.deque[bytes] = collections.deque()
+        self.sent_s = time.monotonic()
+        self.uses_sums = False
+        if trust := os.environ.get("MERIDIAN_TRUST"):
+            self.secure(gateway[0], trust)
+        elif not ipaddress.ip_address(self.socket.getpeername()[0]).is_loopback:
+            if os.environ.get("MERIDIAN_INSECURE") != "1":
+                sys.exit(f"{gateway[0]} is beyond loopback, so without TLS anybody on the way could read the password."
+                         " Set MERIDIAN_TRUST to the venue's nodes.pem, or MERIDIAN_INSECURE=1 if you trust the network")
+            self.uses_sums = True
+            self.socket.sendall(framed(sum_of(b"")))
+
+    def secure(self, host: str, trust: str) -> None:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        try:
+            context.load_verify_locations(trust)
+        except OSError as failure:
+            sys.exit(f"cannot read a certificate from {trust}: {failure}")
+        self.socket.settimeout(HANDSHAKE_S)
+        try:
+            self.socket = context.wrap_socket(self.socket, server_hostname=host)
+        except ssl.SSLCertVerificationError as failure:
+            sys.exit(f"{trust} does not vouch for {host}: {failure.verify_message}")
+        except OSError as failure:
+            print(f"no TLS handshake with {host}, so trying again: {failure}", file=sys.stderr)
+            time.sleep(PATIENCE_S)
+            raise
+        self.socket.settimeout(PATIENCE_S)
+
+    def send(self, packet: bytes) -> None:
+        span = framed(packet)
+        self.socket.sendall(span + framed(sum_of(span)) if self.uses_sums else span)
+        self.sent_s = time.monotonic()
+
+    def receive(self) -> bytes:
+        if not self.uses_sums:
+            return self.read_packet()
+        while not self.checked:
+            packets = []
+            while not (packet := self.read_packet()).startswith(b"+sum="):
+                packets.append(packet)
+            if packet != sum_of(b"".join(map(framed, packets))):
+                raise ConnectionError("bytes were damaged on the way")
+            self.checked.extend(packets)
+        return self.checked.popleft()
+
+    def has_more(self) -> bool:
+        decrypted = isinstance(self.socket, ssl.SSLSocket) and self.socket.pending() > 0
+        return bool(self.checked or decrypted or select.select([self.socket], [], [], 0)[0])
+
+    def read_packet(self) -> bytes:
+        return self.read(struct.unpack(">H", self.read(2))[0])
+
+    def read(self, count: int) -> bytes:
+        data = b""
+        deadline_s = time.monotonic() + PACKET_S  # A damaged length would otherwise be filled with hours of heartbeats.
+        while len(data) < count:
+            more = self.socket.recv(count - len(data))
+            if not more or time.monotonic() > deadline_s:
+                raise ConnectionError("the gateway did not finish a packet")
+            data += more
+        return data
+
+    def close(self) -> None:
+        self.socket.close()
+
+
+class Position:
+    """The timeline and the number of the first response that no run has printed."""
+
+    def __init__(self, gateways: list[tuple[str, int]], session_id: str) -> None:
+        name = f"{int(session_id)}-{zlib.crc32(repr(sorted(gateways)).encode()):08x}"
+        path = pathlib.Path(os.environ.get("MERIDIAN_POSITION") or pathlib.Path.home() / ".local/state/meridian" / name)
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self.file = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+            saved = os.read(self.file, 30).decode()
+            self.at_start = saved[:10].strip(), int(saved[10:]) if saved else 0
+        except (OSError, ValueError) as failure:
+            sys.exit(f"cannot keep the position in {path}, so set MERIDIAN_POSITION to another file: {failure}")
+
+    def save(self, timeline: str, next_response: int) -> None:
+        try:
+            os.pwrite(self.file, f"{timeline:>10}{next_response:>20}".encode(), 0)
+        except OSError as failure:  # It must not pass for a lost connection.
+            sys.exit(f"the position could not be saved: {failure}")
+
+
 def is_better(gateway, own_ms):
     """Asks as a scout does, with a heartbeat in place of a login. own_ms is 0 if our gateway gives no outcomes at all."""
     try:
-        with socket.create_connection(gateway, PATIENCE_S) as scout:
-            scout.sendall(b"\0\1R")
-            code, number, _ = scout.recv(256)[3:].decode().split(" ", 2)
+        with contextlib.closing(Connection(gateway)) as scout:
+            scout.send(b"R")
+            code, number, _ = scout.receive()[1:].decode().split(" ", 2)
             much_quicker = int(number) > 0 and (own_ms == 0 or 2 * int(number) < own_ms)
             return code == "available" or (code == "unavailable" and much_quicker)
     except (OSError, ValueError):
@@ -46,19 +169,20 @@ def is_better(gateway, own_ms):
 
 
 class Session:
-    """Makes one request at a time. It sends no heartbeats, so after a long pause it simply logs in again."""
+    """Makes one request at a time."""
 
     def __init__(self, gateways, session_id, password):
         self.gateways = collections.deque(gateways)  # The next to try comes first.
         self.login = f"{session_id:<6}{password:<10}"
-        self.timeline = ""  # Of the responses so far. The venue refuses a login if it has lost any of them.
+        self.position = Position(gateways, session_id)
+        self.timeline, self.next_response = self.position.at_start  # The venue refuses a login if it has lost a response before that.
+        self.replaced = False
         self.connection = None
         self.gateway = None
         self.asks_others = False  # Whether the gateway has said that its trouble may be its own.
         self.outcomes_ms = 0  # How long it then said that its outcomes take.
         self.epoch = None
         self.in_own_epoch = False  # Whether the newest LoggedIn so far began one of our connections.
-        self.next_response = 0
         self.next_id = None
         self.venue_offset_ns = -(2**63)
         self.login_ns = self.request_ns = None  # When the newest of each was made.
@@ -83,11 +207,36 @@ class Session:
         def send_if_missing():
             if self.next_id == request_id:
                 expired = template == NEW_ORDER and timeline != self.timeline  # No deadline outlives its timeline.
-                self.send(b"U" + (message[:16] + struct.pack("<q", 1) + message[24:] if expired else message))
+                self.connection.send(b"U" + (message[:16] + struct.pack("<q", 1) + message[24:] if expired else message))
             while self.next_id == request_id:
                 self.receive()
 
         self.persist(send_if_missing)
+
+    def listen(self, seconds: float, *files: int) -> bool:
+        """Prints what comes between requests. Returns True as soon as one of the files can be read."""
+        end_s = time.monotonic() + seconds
+        while (left_s := end_s - time.monotonic()) > 0:
+            try:
+                if self.connection is None and not self.replaced:  # Only a request is a reason to take the session back.
+                    self.log_in()
+                while self.connection and self.connection.has_more() and time.monotonic() < end_s:
+                    self.receive()
+                if self.connection and time.monotonic() - self.connection.sent_s >= HEARTBEAT_S:
+                    self.connection.send(b"R")
+            except OSError:
+                self.disconnect()
+                left_s = 0
+            sockets = [self.connection.socket.fileno()] if self.connection else []
+            if set(files) & set(select.select([*files, *sockets], [], [], left_s)[0]):
+                return True
+        return False
+
+    def disconnect(self) -> None:
+        if self.connection is not None:
+            self.connection.close()
+        self.connection = None
+        time.sleep(0.02)
 
     def persist(self, step):
         while True:
@@ -96,10 +245,7 @@ class Session:
                     self.log_in()
                 return step()
             except OSError:
-                if self.connection is not None:
-                    self.connection.close()
-                self.connection = None
-                time.sleep(0.02)
+                self.disconnect()
 
     def log_in(self):
         self.epoch = None
@@ -107,26 +253,14 @@ class Session:
         self.asks_others = False
         self.gateway = self.gateways[0]
         self.gateways.rotate(-1)
-        self.connection = socket.create_connection(self.gateway, PATIENCE_S)
-        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.send(f"L{self.login}{self.timeline:>10}{self.next_response:>20}".encode())
+        self.replaced = False
+        self.connection = Connection(self.gateway)
+        self.connection.send(f"L{self.login}{self.timeline:>10}{self.next_response:>20}".encode())
         while self.receive() != ("LoggedIn", self.epoch):
             pass
 
-    def send(self, packet):
-        self.connection.sendall(struct.pack(">H", len(packet)) + packet)
-
-    def read(self, count):
-        data = b""
-        while len(data) < count:
-            more = self.connection.recv(count - len(data))
-            if not more:
-                raise ConnectionError("closed by the gateway")
-            data += more
-        return data
-
     def receive(self):
-        packet = self.read(struct.unpack(">H", self.read(2))[0])
+        packet = self.connection.receive()
         kind, payload = packet[:1], packet[1:]
         if kind == b"A":
             self.timeline = payload[:10].decode().strip()
@@ -138,11 +272,16 @@ class Session:
             elif code in ("ask_others", "available"):
                 self.asks_others = code == "ask_others"
                 self.outcomes_ms = int(number)
+            elif code == "replaced":
+                self.replaced = True
+            elif code in ("gone", "in_the_future"):
+                self.position.save("", 0)
+                sys.exit(f"{text}. Check the account; the next run starts with its own login")
             elif code in FATAL_NOTICES:
                 sys.exit(text)
         elif kind == b"S":
             return self.on_response(payload)
-        if self.asks_others and not select.select([self.connection], [], [], 0)[0]:
+        if self.asks_others and not self.connection.has_more():
             self.scout()
         return None
 
@@ -166,6 +305,7 @@ class Session:
             print(name, f"clientOrderId={outcome_id}", *(f"{key}={value}" for key, value in fields.items()), flush=True)
         except OSError as failure:  # It must not pass for a lost connection, since no login would help.
             sys.exit(f"response {self.next_response - 1} could not be printed: {failure}")
+        self.position.save(self.timeline, self.next_response)
         if name == "LoggedIn":
             self.in_own_epoch = fields["epoch"] == self.epoch
             if self.in_own_epoch:
@@ -181,10 +321,21 @@ class Session:
         self.venue_offset_ns = min(self.venue_offset_ns, venue_ns - local_ns)
 
 
+def typed_lines(session: Session) -> Iterator[str]:
+    unread = b""
+    more = b"\n"
+    while more:
+        if session.listen(HEARTBEAT_S, sys.stdin.fileno()):
+            more = os.read(sys.stdin.fileno(), 1 << 16)
+            *lines, unread = (unread + (more or b"\n")).replace(b"\r", b"\n").split(b"\n")
+            yield from filter(str.strip, (line.decode("utf-8-sig") for line in lines))
+    session.listen(LINGER_S)
+
+
 def main():
     gateways = [(host, int(port)) for host, port in (address.split(":") for address in sys.argv[2].split(","))]
     session = Session(gateways, sys.argv[1], os.environ["MERIDIAN_PASSWORD"])
-    for line in sys.stdin:
+    for line in typed_lines(session):
         verb, *numbers = line.split()
         if verb == "cancel":
             session.cancel(*map(int, numbers))

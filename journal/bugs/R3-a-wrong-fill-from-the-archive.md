@@ -1,6 +1,6 @@
 # R3: A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer of replicas and delivery, at c2afe8e.
 
@@ -50,5 +50,12 @@ Each publication of a conflated book reads all its levels, at most ten times a s
 Every byte for a client is summed twice more, and a batch once again for each write that takes only a part of it.
 Without TLS, each write between the library and a front end is 15 bytes longer, or more if it is over 1 kB, and is summed once more at each end. A front end of an earlier build counts the library's sums as waste.
 
-## Still open
-In a cluster without TLS, a bit that flips beyond the front end's socket, in either kernel or on the wire, can reach a stock client, or `trade.py`, as a wrong response or wrong market data. SoupBinTCP has no checksum, so only TLS can protect a client that does not ask for sums as the Java library does: `NettyNetworkTest.norIsOneThatIsDamagedBeyondTheSocket`.
+## Across a network
+The last hole was that integrity was optional: under `--insecure` a client on another machine could do without both TLS and sums, as `trade.py` did. Now each end of a SoupBinTCP connection beyond
+loopback insists on one of them. A front end answers any other first packet with `protocol_error`, and a client closes the connection. That also ends the guess about a damaged announcement on such links.
+`trade.py` has gained TLS and sums.
+
+`NettyNetworkTest.norIsOneThatIsDamagedBeyondTheSocket` was expected to fail, and now passes with its two ends on different machines. Two tests beside it cover each end's refusal, and
+`PythonWireTest.aFillThatIsDamagedOnTheWayIsAskedForAgain` covers `trade.py`.
+
+What remains is a limit: a stock client on plain loopback, or behind a proxy that ends TLS, trusts that last hop.

@@ -12,6 +12,7 @@ import meridian.operator.cli.Commands;
 import meridian.operator.cli.nodes.Preloading;
 import meridian.platform.Daemons;
 import meridian.platform.config.ConfigException;
+import meridian.platform.net.InsecureConnectionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,7 +39,7 @@ public final class Main {
     /** Failures whose message says all there is to say. Any other is a bug, and gets its stack trace. */
     private static final List<Class<? extends Exception>> EXPECTED = List.of(
             OperatorException.class,
-            ConfigException.class,
+            ConfigException.class, InsecureConnectionException.class,
             UncheckedIOException.class,
             SessionException.class,
             RejectedException.class,

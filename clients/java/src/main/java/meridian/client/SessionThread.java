@@ -15,6 +15,7 @@ import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
+import meridian.platform.net.InsecureConnectionException;
 import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -144,6 +145,8 @@ final class SessionThread implements SessionListener, AutoCloseable {
                 int work = sendCalls(session) + session.doWork(System.nanoTime());
                 network.poll(work > 0 ? 0 : session.idleNanos());
             }
+        } catch (InsecureConnectionException e) {
+            ending = new SessionException(e.getMessage(), e);
         } catch (RuntimeException | Error e) {
             ending = new SessionException("session " + config.sessionId() + " failed: " + e, e);
             LOG.error("{} failed", config, e);

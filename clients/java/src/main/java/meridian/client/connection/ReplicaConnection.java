@@ -72,6 +72,7 @@ public abstract class ReplicaConnection implements Duty {
             List<InetSocketAddress> replicas,
             int sessionId,
             ConnectionListener listener) {
+        replicas.forEach(network::requireSafe);
         this.network = network;
         this.clock = clock;
         this.wire = wire;

@@ -77,6 +77,7 @@ public final class Session implements Duty {
 
     public Session(
             ClientNetwork network, Clock clock, SessionConfig config, SessionListener listener, RequestPool pool) {
+        config.gateways().forEach(network::requireSafe);
         this.pool = pool;
         this.network = network;
         this.clock = clock;

@@ -100,7 +100,7 @@ public final class LiveNode implements Node, AutoCloseable {
         this.forwarding = new Forwarding(cluster);
         admin = new AdminRegistry(config, clock(), faultInjection);
         keys = cluster.keys().map(any -> new NodeKeys(cluster, config, (kind, detail) -> admin.event(kind, 0, detail)));
-        tls = keys.map(NodeKeys::tls).orElse(Tls.NONE);
+        tls = keys.map(NodeKeys::tls).orElse(Tls.INSECURE); // Beyond loopback, that took --insecure.
         try {
             OwnerOnly.directory(config.directory());
         } catch (IOException e) {

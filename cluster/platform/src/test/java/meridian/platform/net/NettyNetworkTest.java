@@ -111,8 +111,8 @@ class NettyNetworkTest {
 
     /** The test carries the bytes from one socket to the other, as the kernels and the wire would. */
     @Test
-    @ExpectedToFail(value = "R3: without TLS, SoupBinTCP has no checksum", withExceptions = AssertionError.class)
     void norIsOneThatIsDamagedBeyondTheSocket() {
+        beOnTwoMachines(Tls.INSECURE);
         connect(Wire.SOUP, Wire.RAW);
         server.say("700");
         pollUntil(() -> String.join("", client.heard).contains("700"));
@@ -128,6 +128,63 @@ class NettyNetworkTest {
 
         pollUntil(() -> trader.heard.size() > 1);
         assertThat(trader.heard).doesNotContain("704");
+    }
+
+    @Test
+    void aClientOnAnotherMachineThatSendsNoSumsIsToldWhyItIsRefused() {
+        beOnTwoMachines(Tls.INSECURE);
+        connect(Wire.SOUP, Wire.RAW);
+
+        client.say("\0\5order");
+
+        pollUntil(() -> server.heard.size() > 1);
+        assertThat(server.heard).containsExactly("open", "close");
+        pollUntil(() -> client.heard.contains("close"));
+        assertThat(String.join("", client.heard)).contains("+protocol_error 0 ", "TLS or sums");
+    }
+
+    @Test
+    void aServerOnAnotherMachineThatSendsNoSumsIsNotBelieved() {
+        beOnTwoMachines(Tls.INSECURE);
+        connect(Wire.RAW, Wire.SOUP);
+
+        server.say("\0\4fill");
+
+        pollUntil(() -> client.heard.size() > 1);
+        assertThat(client.heard).containsExactly("open", "close");
+    }
+
+    @Test
+    void twoMachinesThatUseSumsNeedNoTlsIfTheClientIsToldSo() {
+        beOnTwoMachines(Tls.INSECURE);
+        connect(Wire.SOUP, Wire.SOUP);
+
+        server.say("notice");
+        client.say("order");
+
+        pollUntil(() -> client.heard.size() > 1 && server.heard.size() > 1);
+        assertThat(client.heard).containsExactly("open", "notice");
+        assertThat(server.heard).containsExactly("open", "order");
+    }
+
+    @Test
+    void byDefaultAClientDoesNotConnectToAnotherMachineWithoutTls() {
+        beOnTwoMachines(Tls.NONE);
+        serverSide.listen(address, Wire.RAW, server);
+
+        clientSide.connect(address, Wire.SOUP, client);
+        clientSide.connect(InetSocketAddress.createUnresolved("127.0.0.1", address.getPort()), Wire.RAW, client);
+
+        pollUntil(() -> client.heard.size() > 1);
+        assertThat(client.heard).containsExactly("close", "close");
+        assertThat(server.heard).isEmpty();
+    }
+
+    private void beOnTwoMachines(Tls clients) {
+        clientSide.close();
+        clientSide = new NettyNetwork(transport, clients, () -> false, address -> address, any -> false);
+        clientSide.onThisMachine = any -> false;
+        serverSide.onThisMachine = any -> false;
     }
 
     /** A FIX engine sends its Reject once, and hangs up. */

@@ -71,7 +71,7 @@ final class ChannelLink extends FramedLink {
     void startConnecting() {
         try {
             connectTo(resolvedAddress());
-        } catch (UnknownHostException e) {
+        } catch (UnknownHostException | InsecureConnectionException e) {
             end(e);
         }
     }

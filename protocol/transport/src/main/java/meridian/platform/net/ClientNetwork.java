@@ -11,6 +11,13 @@ public interface ClientNetwork extends AutoCloseable {
     Link connect(InetSocketAddress address, Wire wire, LinkHandler handler);
 
     /**
+     * For a client that would sooner fail at its start than at a failover. {@link #connect} refuses such a server in any case.
+     *
+     * @throws InsecureConnectionException if a password must not be sent there over this network
+     */
+    default void requireSafe(InetSocketAddress server) {}
+
+    /**
      * Handles what is ready, waiting up to the given time (0 for not at all) if nothing is. Returns the work done.
      *
      * @throws IllegalStateException if one of this network's handlers calls it

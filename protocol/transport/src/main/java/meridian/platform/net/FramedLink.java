@@ -37,8 +37,11 @@ abstract class FramedLink implements Link {
 
     /** Whether the wire has no checksum of its own. */
     private final boolean needsSums;
-    /** Null unless it does, and this side has dialled or the other has begun. */
+    /** Null unless it does, and this side has dialled or insists, or the other has begun. */
     private PacketSums sums;
+
+    /** Beyond loopback the other side must use sums too. */
+    private boolean insistsOnSums;
 
     private boolean hasReadAFrame;
 
@@ -78,7 +81,8 @@ abstract class FramedLink implements Link {
         seal = wire == Wire.PEER ? null : new BatchSeal(network.buffers().checksum());
         readAhead = accepted && wire == Wire.SOUP ? new ReadAhead(network.readAheadBudget()) : null;
         needsSums = wire == Wire.SOUP && !network.tls().isOn();
-        sums = needsSums && !accepted ? new PacketSums(network.buffers().checksum(), false) : null;
+        insistsOnSums = needsSums && accepted && network.isRemote(remoteAddress);
+        sums = insistsOnSums || (needsSums && !accepted) ? new PacketSums(network.buffers().checksum(), accepted) : null;
     }
 
     /** Makes a newly accepted connection this link's own. */
@@ -267,6 +271,10 @@ abstract class FramedLink implements Link {
         if (found.isUnresolved()) {
             throw new UnknownHostException("unknown host " + remoteAddress.getHostString());
         }
+        if (wire != Wire.PEER) {
+            network.requireSafe(found);
+        }
+        insistsOnSums = needsSums && network.isRemote(found);
         return found;
     }
 
@@ -472,6 +480,9 @@ abstract class FramedLink implements Link {
                 hasReadAFrame = true;
                 sums = sums == null ? new PacketSums(network.buffers().checksum(), true) : sums;
                 sums.onSumRead();
+            } else if (insistsOnSums && !hasReadAFrame) {
+                send(PacketSums.REFUSAL, 0, PacketSums.REFUSAL.capacity());
+                close("the peer uses neither TLS nor sums");
             } else {
                 Framing.expose(unread, unread.readerIndex(), prefixBytes + length, view);
                 unread.skipBytes(prefixBytes + length);

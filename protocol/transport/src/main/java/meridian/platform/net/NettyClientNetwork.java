@@ -3,6 +3,8 @@ package meridian.platform.net;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.function.Predicate;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -64,6 +66,9 @@ public class NettyClientNetwork implements ClientNetwork {
     private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
     private final Runnable wakeUpTask = () -> wakeUpQueued.set(false);
 
+    /** Tests have only one machine, so they narrow this. */
+    Predicate<InetAddress> onThisMachine = InetAddress::isLoopbackAddress;
+
     private volatile Thread owner;
     private volatile boolean parked;
     private Trust checkedAgainst;
@@ -107,6 +112,17 @@ public class NettyClientNetwork implements ClientNetwork {
             inHandshake.add(link);
         }
         return link;
+    }
+
+    @Override
+    public void requireSafe(InetSocketAddress server) {
+        if (!server.isUnresolved() && isRemote(server) && tls.isOnlyForLoopback()) {
+            throw new InsecureConnectionException(server);
+        }
+    }
+
+    boolean isRemote(InetSocketAddress resolved) {
+        return !onThisMachine.test(resolved.getAddress());
     }
 
     @Override

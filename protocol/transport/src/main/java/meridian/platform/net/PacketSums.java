@@ -6,11 +6,12 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The checksum that SoupBinTCP lacks, for one link without TLS. A <em>sum</em> is a debug packet with the CRC of all bytes since the last
  * one, and nothing is delivered before its sum has come. A side's first sum only announces the others. The side that dials begins, and
- * the other follows only then, so a stock client sees none. See docs/protocol.md.
+ * the other follows only then, so a stock client on loopback sees none. See docs/protocol.md.
  */
 final class PacketSums {
     private static final byte DEBUG = '+';
@@ -29,6 +30,10 @@ final class PacketSums {
     private static final byte[] ANNOUNCEMENT = "\0\r+sum=00000000".getBytes(StandardCharsets.US_ASCII);
     /** Whatever else a connection may begin with differs from an announcement in many more. */
     private static final int MOST_FLIPPED_BITS = 4;
+
+    /** A notice for a peer beyond loopback that begins with anything but an announcement. */
+    static final DirectBuffer REFUSAL = new UnsafeBuffer(
+            "+protocol_error 0 beyond loopback, a connection needs TLS or sums".getBytes(StandardCharsets.US_ASCII));
 
     private final CRC32C checksum;
     private final int mostUnchecked;

@@ -15,8 +15,13 @@ import javax.net.ssl.SSLException;
 
 /** Whom a network trusts, and who it claims to be. */
 public final class Tls {
-    /** Plain TCP. */
+    /** Plain TCP, over which a client connects only to loopback, unless {@code MERIDIAN_INSECURE} is 1. */
     public static final Tls NONE = new Tls(() -> null);
+
+    /** Plain TCP to any address. Whoever can watch the network can read the passwords. */
+    public static final Tls INSECURE = new Tls(() -> null);
+
+    static final String INSECURE_VARIABLE = "MERIDIAN_INSECURE";
 
     /** A client's handshake may wait behind thousands, at both ends. Giving it up would waste what has been done, and add another. */
     static final long CLIENT_HANDSHAKE_MILLIS = 30_000;
@@ -44,7 +49,11 @@ public final class Tls {
     }
 
     boolean isOn() {
-        return this != NONE;
+        return this != NONE && this != INSECURE;
+    }
+
+    boolean isOnlyForLoopback() {
+        return this == NONE && !"1".equals(System.getenv(INSECURE_VARIABLE));
     }
 
     /** The same object until the keys change. Null without TLS. */

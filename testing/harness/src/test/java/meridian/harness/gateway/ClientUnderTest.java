@@ -81,6 +81,8 @@ interface ClientUnderTest extends AutoCloseable {
         private final PrintWriter input;
         private final BufferedReader output;
 
+        private final Path position = Files.createTempFile("position", "");
+
         Python(SessionConfig config) throws IOException {
             assumeTrue(Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
                     .anyMatch(directory -> Files.isExecutable(Path.of(directory, "python3"))));
@@ -90,6 +92,7 @@ interface ClientUnderTest extends AutoCloseable {
             var program =
                     new ProcessBuilder("python3", "../../clients/python/trade.py", "" + config.sessionId(), gateways);
             program.environment().put("MERIDIAN_PASSWORD", config.password());
+            program.environment().put("MERIDIAN_POSITION", position.toString());
             process = program.start();
             input = new PrintWriter(process.outputWriter(), true);
             output = process.inputReader();
@@ -136,6 +139,7 @@ interface ClientUnderTest extends AutoCloseable {
         @Override
         public void close() {
             process.destroyForcibly();
+            position.toFile().delete();
         }
     }
 }

@@ -53,11 +53,13 @@ class PythonDeadlineTest {
     private void serve(ServerSocket port) {
         while (!port.isClosed()) {
             try (Socket client = port.accept()) {
-                answerAhead(client);
+                logIn(client);
                 DataInputStream in = new DataInputStream(client.getInputStream());
                 while (true) {
                     UnsafeBuffer packet = new UnsafeBuffer(in.readNBytes(in.readUnsignedShort()));
-                    if (packet.getByte(0) == Soup.UNSEQUENCED_DATA && Envelope.requestId(packet, 1) == 2) {
+                    if (packet.getByte(0) == Soup.UNSEQUENCED_DATA && Envelope.requestId(packet, 1) == 1) {
+                        acceptFirst(client);
+                    } else if (packet.getByte(0) == Soup.UNSEQUENCED_DATA) {
                         secondDeadline.complete(new NewOrderDecoder()
                                 .wrapAndApplyHeader(packet, 1, new MessageHeaderDecoder())
                                 .deadline());
@@ -69,22 +71,24 @@ class PythonDeadlineTest {
         }
     }
 
-    /** The client reads the outcome only once it has sent its order, and so never waits for this thread. */
-    private static void answerAhead(Socket client) throws IOException {
+    private static void logIn(Socket client) throws IOException {
         UnsafeBuffer loggedIn = response(LoggedInEncoder.BLOCK_LENGTH);
         new LoggedInEncoder()
                 .wrapAndApplyHeader(loggedIn, 1, new MessageHeaderEncoder())
                 .time(VENUE_NANOS)
                 .epoch(1)
                 .nextClientOrderId(1);
+        send(client, new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode());
+        send(client, new Notice(Notice.Code.LOGGED_IN, 1, "epoch").encode());
+        send(client, loggedIn);
+    }
+
+    private static void acceptFirst(Socket client) throws IOException {
         UnsafeBuffer accepted = response(OrderAcceptedEncoder.BLOCK_LENGTH);
         new OrderAcceptedEncoder()
                 .wrapAndApplyHeader(accepted, 1, new MessageHeaderEncoder())
                 .time(VENUE_NANOS)
                 .clientOrderId(1);
-        send(client, new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode());
-        send(client, new Notice(Notice.Code.LOGGED_IN, 1, "epoch").encode());
-        send(client, loggedIn);
         send(client, accepted);
     }
 
