@@ -915,6 +915,7 @@
   <sbe:message name="SessionReport" id="249">
     <field name="sessionId" id="1" type="int32"/>
     <field name="kind" id="2" type="SessionKind"/>
+    <field name="loggedIn" id="3" type="Flag" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="TransferReport" id="254" sinceVersion="3">
     <field name="reference" id="1" type="int64"/>
