@@ -39,7 +39,8 @@ public final class Main {
     /** Failures whose message says all there is to say. Any other is a bug, and gets its stack trace. */
     private static final List<Class<? extends Exception>> EXPECTED = List.of(
             OperatorException.class,
-            ConfigException.class, InsecureConnectionException.class,
+            ConfigException.class,
+            InsecureConnectionException.class,
             UncheckedIOException.class,
             SessionException.class,
             RejectedException.class,

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import meridian.client.OperatorClient;
 import meridian.client.References;
 import meridian.client.query.QueryClient;
 import meridian.core.Core;
@@ -20,6 +21,7 @@ import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -84,6 +86,18 @@ class VenueCommandsTest {
                         "ReferenceConflict");
 
         assertThat(succeed("account --session 20")).contains("400.000000 USD");
+    }
+
+    @Test
+    void aCommandDoesNotLogOutAProgramThatUsesItsSession() {
+        openTrader(47);
+        try (OperatorClient custody = cluster.venue().operator()) {
+            assertThat(refusal("deposit 47 5 USD --reference wire-47")).contains("session 1", "--as", "--take-over");
+            assertThat(Venue.outcome(custody.blockAccount(47, false)).sequence())
+                    .isPositive();
+
+            succeed("deposit 47 5 USD --reference wire-47 --take-over");
+        }
     }
 
     @Test

@@ -21,11 +21,14 @@ public abstract class OperatorCommand extends ClusterCommand {
             description = "The operator's session. Default: $MERIDIAN_OPERATOR_SESSION, else 1.")
     private int sessionId;
 
+    @Option(names = "--take-over", description = "Log in even if that logs another program out of the session.")
+    private boolean takesOver;
+
     private Venue venue;
 
     protected Venue venue() {
         if (venue == null) {
-            venue = target.venue(sessionId);
+            venue = target.venue(sessionId).takingOver(takesOver);
         }
         return venue;
     }

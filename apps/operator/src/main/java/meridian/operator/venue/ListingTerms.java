@@ -91,7 +91,7 @@ public final class ListingTerms {
     @Option(
             names = "--impact-notional",
             description =
-                    "Perpetuals: how much must be bid above the index, or offered below it, to count towards the funding rate. No order moves the mark. Default: ${DEFAULT-VALUE}.")
+                    "Perpetuals: the depth, in the quote asset, at which the book is sampled for the funding rate. The depth is a twentieth of the open interest if that is more. Default: ${DEFAULT-VALUE}.")
     String impactNotional = "10000";
 
     static ListingTerms of(String referencePrice, String tick, String lot) {

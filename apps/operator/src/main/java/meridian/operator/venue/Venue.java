@@ -25,9 +25,21 @@ import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.protocol.sbe.BookView;
 
-/** A running cluster as its clients see it, through one session. */
-public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
+/**
+ * A running cluster as its clients see it, through one session.
+ *
+ * @param takesOver whether to log in although that logs another client out
+ */
+public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean takesOver) {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    public Venue(Cluster cluster, Passwords passwords, int sessionId) {
+        this(cluster, passwords, sessionId, true);
+    }
+
+    public Venue takingOver(boolean takes) {
+        return new Venue(cluster, passwords, sessionId, takes);
+    }
 
     public Venue as(int otherSessionId) {
         return new Venue(cluster, passwords, otherSessionId);
@@ -136,6 +148,11 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
     }
 
     private SessionConfig session() {
+        if (!takesOver && SessionInUse.persists(this)) {
+            throw new OperatorException(
+                    "another program is logged in to session " + sessionId + ", so nothing more was done."
+                            + " Use a session of your own with --as, or log that program out with --take-over");
+        }
         return new SessionConfig(cluster.addresses(NodeRole.GATEWAY), sessionId, password()).over(this::newNetwork);
     }
 

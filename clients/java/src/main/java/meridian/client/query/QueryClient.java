@@ -13,6 +13,7 @@ import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.AccountQueryEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
 import meridian.protocol.sbe.ReferenceQueryEncoder;
@@ -114,12 +115,20 @@ public final class QueryClient extends SoupReplicaConnection {
 
     /** For operators only. */
     public SessionKind sessionKind(int sessionId) {
+        return session(sessionId).kind();
+    }
+
+    /** Whether a client is using the session for requests. For operators only. */
+    public boolean isLoggedIn(int sessionId) {
+        return session(sessionId).loggedIn() == Flag.Yes;
+    }
+
+    private SessionReportDecoder session(int sessionId) {
         return ask(() -> request(new SessionQueryEncoder())
                         .queryId(queryId)
                         .minSequence(minSequence)
                         .sessionId(sessionId))
-                .only(new SessionReportDecoder())
-                .kind();
+                .only(new SessionReportDecoder());
     }
 
     /**

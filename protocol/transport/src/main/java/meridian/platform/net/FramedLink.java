@@ -82,7 +82,9 @@ abstract class FramedLink implements Link {
         readAhead = accepted && wire == Wire.SOUP ? new ReadAhead(network.readAheadBudget()) : null;
         needsSums = wire == Wire.SOUP && !network.tls().isOn();
         insistsOnSums = needsSums && accepted && network.isRemote(remoteAddress);
-        sums = insistsOnSums || (needsSums && !accepted) ? new PacketSums(network.buffers().checksum(), accepted) : null;
+        sums = insistsOnSums || (needsSums && !accepted)
+                ? new PacketSums(network.buffers().checksum(), accepted)
+                : null;
     }
 
     /** Makes a newly accepted connection this link's own. */

@@ -123,7 +123,7 @@ public final class Queries {
             if (subject == null) {
                 return RefusalReason.InvalidField;
             }
-            reports.session(subject.id(), subject.kind());
+            reports.session(subject);
         } else if (query.templateId() == TransferQueryDecoder.TEMPLATE_ID) {
             reports.transfer(query.subjectId());
         } else {

@@ -10,6 +10,7 @@ import meridian.core.view.InstrumentView;
 import meridian.core.view.Listing;
 import meridian.core.view.NodeView;
 import meridian.core.view.PositionView;
+import meridian.core.view.SessionView;
 import meridian.protocol.sbe.AccountReportEncoder;
 import meridian.protocol.sbe.AssetReportEncoder;
 import meridian.protocol.sbe.BalanceReportEncoder;
@@ -17,7 +18,6 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.NodeReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
-import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.TransferReportEncoder;
 import meridian.protocol.sbe.VenueReportEncoder;
@@ -75,8 +75,11 @@ record Reports(Core core, Packets answer) {
         }
     }
 
-    void session(int sessionId, SessionKind kind) {
-        answer.add(new SessionReportEncoder()).sessionId(sessionId).kind(kind);
+    void session(SessionView session) {
+        answer.add(new SessionReportEncoder())
+                .sessionId(session.id())
+                .kind(session.kind())
+                .loggedIn(session.loggedIn() ? Flag.Yes : Flag.No);
     }
 
     void transfer(long reference) {

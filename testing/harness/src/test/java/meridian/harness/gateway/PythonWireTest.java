@@ -96,7 +96,9 @@ class PythonWireTest {
             send(connection, fill(700));
             client.getOutputStream().close();
 
-            assertThat(client.inputReader().readLine()).startsWith("OrderFilled").contains(" quantity=700 ");
+            assertThat(client.inputReader().readLine())
+                    .startsWith("OrderFilled")
+                    .contains(" quantity=700 ");
             assertThat(client.waitFor()).isZero();
         }
 
@@ -112,20 +114,28 @@ class PythonWireTest {
         var program = new ProcessBuilder("python3", "-c", script, "7", "127.0.0.1:" + port.getLocalPort());
         program.environment().putAll(environment);
         program.environment().put("MERIDIAN_PASSWORD", "password");
-        program.environment().put("MERIDIAN_POSITION", directory.resolve("position").toString());
+        program.environment()
+                .put("MERIDIAN_POSITION", directory.resolve("position").toString());
         client = program.start();
     }
 
     private static List<DirectBuffer> welcome() {
         UnsafeBuffer loggedIn = response(LoggedInEncoder.BLOCK_LENGTH);
-        new LoggedInEncoder().wrapAndApplyHeader(loggedIn, 1, new MessageHeaderEncoder()).epoch(1).nextClientOrderId(1);
+        new LoggedInEncoder()
+                .wrapAndApplyHeader(loggedIn, 1, new MessageHeaderEncoder())
+                .epoch(1)
+                .nextClientOrderId(1);
         return List.of(
-                new LoginAccepted(TIMELINE, 1).encode(), new Notice(Notice.Code.LOGGED_IN, 1, "epoch").encode(), loggedIn);
+                new LoginAccepted(TIMELINE, 1).encode(),
+                new Notice(Notice.Code.LOGGED_IN, 1, "epoch").encode(),
+                loggedIn);
     }
 
     private static DirectBuffer fill(long quantity) {
         UnsafeBuffer fill = response(OrderFilledEncoder.BLOCK_LENGTH);
-        new OrderFilledEncoder().wrapAndApplyHeader(fill, 1, new MessageHeaderEncoder()).quantity(quantity);
+        new OrderFilledEncoder()
+                .wrapAndApplyHeader(fill, 1, new MessageHeaderEncoder())
+                .quantity(quantity);
         return fill;
     }
 
