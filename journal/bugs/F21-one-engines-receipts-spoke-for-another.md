@@ -1,6 +1,6 @@
 # F21: One engine's receipts let the archive drop what another engine of the session lacked
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a review of the drop copy's receipts, by reading.
 
@@ -13,7 +13,7 @@ Alone, it would have had a day. The primary had every one of them.
 
 The archive kept one run of delivered numbers for each session, and took the newest from whichever engine.
 
-## Fix
+## Earlier fixes
 
 Each run names its engine, by a checksum of the SenderCompID, and a report is dropped early only if every engine of the session has it (`Engines`). A front end also reports an engine that has given no receipt, or has already left.
 A snapshotter keeps the engines on its disk, so that a restart does not forget one that is away. `DropCopyClient` can be given a SenderCompID. A tester found that programs which gave none all had the same, and still lost reports, so each now makes up its own when it starts.
@@ -32,21 +32,28 @@ At first a span ended at the connection's last message, and a tester lost the re
 
 Without either sign no fix is possible, short of never dropping a report early. If one engine leaves at number 4 and its namesake later logs on and asks for 5, the venue gets the very bytes that one engine sends when it reconnects.
 
-## Test
+## Their tests
 
 In `UndeliveredOutputTest`, `aReportStaysUntilEachOfTheFirmsEnginesHasIt` and the two cases after it failed while the archive took all engines for one.
 `DropCopyTest.eachEngineSpeaksOnlyForItselfAndIsKnownThoughItHasGivenNoReceipt` has the front end's part, with the two cases after it. All failed before.
 `UndeliveredOutputTest.orSinceBeforeTheirDisksWereReplacedInTurn` failed until engines were copied.
 `orThatCameAndWentWhileBothSnapshottersWereAway` and the cases after it, up to `orWhoseNameHasAskedForWhatItHadGivenAReceiptFor`, failed before, as did `DropCopyTest.theArchiveIsToldHowLongEachConnectionWasOpenAndWhatItLacked` and the case after it.
 
-## Cost
+## Their cost
 
 After an engine has left for good, or has changed its SenderCompID, its session's reports are kept for a day as undelivered, which raises that alert once. That includes each restart of a `DropCopyClient` that has no name.
 Each entry of a report of deliveries is four bytes longer, between front ends and replicas and on to the snapshotters.
 Each snapshotter asks the other for its engines every 2 s, at 24 bytes an engine. An older binary does not answer, so nothing is learnt from it.
 One engine that winds its numbers back, or reconnects before its old connection is known to be dead, passes for two, and its reports are kept for a day. A snapshotter that restarts within a day of an engine's leaving counts its day afresh. A front end reports a connection as it begins and ends, besides each round.
 
-## Still open
+## Fix
 
-Engines with the same SenderCompID still count as one if they are never connected at once, and neither asks for a number that the snapshotters remember a receipt for. The venue cannot tell those from one engine that reconnects, so each must be given its own name
-(`UndeliveredOutputTest.orThatGoesByItsPrimarysName`). An engine that is away is also forgotten if both snapshotters have lost their disks or missed its visits, and the replica that was told of it has restarted too (`orWhoseReplicaHasRestartedAsWell`).
+Receipts are gone, and every report is kept for the retention period. Each engine has a session of its own with a fixed SenderCompID, and a sequenced Logon ends the connection before it. See [journal 230](../230-a-fix-session-for-each-engine.md).
+
+## Test
+
+`FirmSessionsTest.eachEngineHasItsOwnNumbersAndRepeatsButTheFirmsReportNumbers`, `anotherNameIsRefusedAndEndsNothingUntilTheOperatorGivesItTheSession` and `DropCopyTest.aLogonEndsTheConnectionBeforeIt`.
+
+## Cost
+
+Engines that shared a session now each need one. The core writes a report once for each of the firm's sessions.

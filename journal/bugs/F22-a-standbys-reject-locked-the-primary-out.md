@@ -1,6 +1,6 @@
 # F22: A report that a standby had rejected locked the primary out
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the clients, on real processes.
 
@@ -13,21 +13,27 @@ All the reports that it lacked had been kept.
 
 A repeat holds only the number of its report. Both engines had given a receipt for the report, so the archive dropped it, but the primary had yet to come to the repeat.
 
-## Fix
+## Earlier fixes
 
 Ahead of each receipt, a front end names the oldest report and the newest repeat among the repeats that the connection has come to. From that report on, nothing counts as delivered until every engine has passed that repeat (`Engines.allHave`).
 A tester of the fix lost a report that was rejected after its receipt, by an engine that then left. So a front end also says that at once, at each rejection and repeat.
 
-## Test
+## Their tests
 
 `UndeliveredOutputTest.aReportStaysWhileAnEngineLacksItsRepeat` and `DropCopyTest.beforeAReceiptForRejectedReportsItIsToldOfTheirRepeats` with the case after it, which failed before.
 
-## Cost
+## Their cost
 
 While an engine is away and another rejects, the reports since the oldest rejected one are kept for their day too. A firm that rejects something every 40 s has all its reports kept. A connection that has come to a repeat has one more entry in each report of deliveries.
 
-## Still open
+## Fix
 
-A report that is rejected only after every engine has given a receipt for it, and the archive has dropped it, cannot be repeated, and each engine that comes to the repeat on a new connection is refused until its number is set by hand.
-Mending that takes a repeat that holds the report itself, which the core no longer has (`UndeliveredOutputTest.evenIfItIsRejectedOnlyAfterItWasThinned`).
-The library is refused in the same way if another engine's repeat after its last fill has expired, though it lacks nothing, since the stream counts a repeat as a report (`DropCopyTest.butTheLibraryWhichIsSentNoRepeatsDoes`).
+A repeat belongs to the session of the engine that rejected the report, so no other meets it. A repeat whose original has expired is a gap fill, and counts as no report. See [journal 230](../230-a-fix-session-for-each-engine.md).
+
+## Test
+
+`DropCopyTest.aRepeatThatHasExpiredWithItsReportStopsNoEngine`, `norTheLibrary` and `aRepeatOfWhatIsNoLongerRetainedIsAGapFill`. Their predecessors expected the refusal, or were expected to fail.
+
+## Cost
+
+None beyond that of [F21](F21-one-engines-receipts-spoke-for-another.md).

@@ -1,6 +1,6 @@
 # F3: A report that a firm's engine rejected was lost, and the venue said nothing
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
 
@@ -12,7 +12,7 @@ A front end's clock was wrong for 2 s, or a firm worked slowly through a resend.
 
 Rejects were ignored, and SendingTime was the machine's wall clock.
 
-## Fix
+## Earlier fixes
 
 SendingTime is set at the Logon, from venue time or from the firm's own if they disagree, and then follows the monotonic clock. A rejected report is given a new number in the stream, by a reservation whose token is minus its old number, and
 is sent with PossResend to the connections that lack it (`Rejections`). A connection that has carried reports is read until the firm closes it, even after the venue has given it up. There is a counter, an event and an alert.
@@ -56,9 +56,9 @@ Nor can the venue keep the second history from happening, since an engine can st
 A review found this sound for a session's Reject, but it shows only that a loss and a duplicate cannot both be avoided: the venue has chosen the loss.
 A BusinessMessageReject is lost in the same way only if the engine does not resend it, or if another of the session's engines has had the same report repeated, or has given receipts for what follows it.
 
-The report itself is not lost. No receipt covers it, so the archive [keeps it](../../docs/stream.md#what-is-dropped-first) for a day, and the firm, whose log has its number, can ask for it. An engine with `CheckLatency=N`, as drop-copy.md has it, does not reject for time.
+The report itself is not lost. No receipt covers it, so the archive kept it for a day, and the firm, whose log has its number, can ask for it. An engine with `CheckLatency=N`, as drop-copy.md has it, does not reject for time.
 
-## Test
+## Their tests
 
 `StockEnginesTest.whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem` failed on both engines with the repeat taken out. Four cases in `DropCopyTest`, about SendingTime and Rejects, failed before.
 So did the review's `StockEnginesTest.whenItRejectsReportsOnBothSidesOfAReset`, on both engines, and three more cases in `DropCopyTest`.
@@ -66,7 +66,7 @@ So did `NettyNetworkTest.aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst`, and
 So did `StockEnginesTest.whenItsBusinessRejectIsLostWithTheFrontEnd`, on both engines, `DropCopyTest.aBusinessRejectThatIsLostWithItsFrontEndCountsOnce` with the four cases after it, and `FirmTest.theOtherIsAskedForAgainWithANewTicket`.
 `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts` is expected to fail. Both reproductions say that the bug is gone.
 
-## Cost
+## Their cost
 
 Protocol: reports with PossResend, out of order. A firm can cause a burst of 60,000 records and then 200 a second. A front end keeps up to 8 ended connections open for each firm.
 A report that an engine took, and whose resent copy it rejected, comes a second time with PossResend. So can one that another of the session's engines rejects while this one is between two parts of a resend.
@@ -74,6 +74,14 @@ A report that an engine took, and whose resent copy it rejected, comes a second 
 Each Logon of an engine costs one more number, and has the engine read up to 65,536 of its stored messages. If a frozen front end wakes and reads a BusinessMessageReject that another has made good, there are two repeats,
 and a firm that has logged on again between them gets both.
 
-## Still open
+## Fix
 
-If a clearing firm's engine rejects a report with a session's Reject, and the front end or the connection fails before the Reject is sequenced, that report is not repeated and the firm must ask for its number by hand. No venue can tell such an engine from one that took the report, and with `CheckLatency=N` an engine rejects nothing for being late: `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts`.
+The argument above stands, so the venue no longer has to know what an engine took. Every report has the firm's gapless report number. A firm sees a hole, asks for the highest number to see a missing last report, and fetches any range in a recovery session. The core holds each engine's own numbers, so `ResentRejects` and `Rejections` are gone. See [journal 230](../230-a-fix-session-for-each-engine.md).
+
+## Test
+
+`ReportRecoveryTest.aRejectThatIsLostWithItsFrontEndLeavesAHoleThatTheFirmSeesAndFills` replaces the test that was expected to fail. `StockEnginesTest.whenItFetchesThemByTheirNumbers` fetches with both QuickFIX engines.
+
+## Cost
+
+A firm must drop duplicates by ID and watch its report numbers, which [the guarantees](../../docs/guarantees.md) state as a limit.

@@ -12,7 +12,7 @@ public enum Channel {
     /**
      * No instrument or session has this ID. Under it, and with no number, a replica puts {@code AccessChanging} among the
      * output of {@link #FEED} and {@link #CLEARING}, for its front ends, and {@code LoginMadeBy} among that of {@link #RESPONSE}.
-     * {@code TimelineEnded} goes among responses and feeds.
+     * {@code TimelineEnded} goes among all three.
      */
     public static final int ACCESS_KEY = 0;
 }

@@ -76,7 +76,9 @@ public final class DropCopy implements RoleFactory {
         public void onOutput(
                 Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
             if (sessionId == Channel.ACCESS_KEY) {
-                outlets.forgetPassword(message.getInt(offset + CHANGING_SESSION, LITTLE_ENDIAN));
+                if (Envelope.templateId(message, offset) == AccessChangingDecoder.TEMPLATE_ID) {
+                    outlets.forgetPassword(message.getInt(offset + CHANGING_SESSION, LITTLE_ENDIAN));
+                }
                 outlets.sendToAll(sessionId, number, message, offset, length);
             } else {
                 outlets.sendPrivately(sessionId, number, message, offset, length);

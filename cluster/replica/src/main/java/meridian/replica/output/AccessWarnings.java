@@ -71,8 +71,9 @@ public final class AccessWarnings {
     public void beforeService(long sequence, long timeNanos, int writerId) {
         if (writerId == 0 && core.control().started()) {
             ended.sequence(sequence).time(timeNanos);
-            output.onOutput(Channel.RESPONSE, Channel.ACCESS_KEY, 0, ending, 0, ending.capacity());
-            output.onOutput(Channel.FEED, Channel.ACCESS_KEY, 0, ending, 0, ending.capacity());
+            for (Channel channel : Channel.values()) {
+                output.onOutput(channel, Channel.ACCESS_KEY, 0, ending, 0, ending.capacity());
+            }
         }
     }
 

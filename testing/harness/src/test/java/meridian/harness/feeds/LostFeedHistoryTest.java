@@ -23,7 +23,7 @@ class LostFeedHistoryTest {
 
     @BeforeEach
     void openMarket() {
-        venue.startTimeline(0xA);
+        venue.startTimelineWithPrice(0xA);
         venue.openTrader(10, 0, 1_000_000_000_000L);
         venue.openTrader(11, 0, 1_000_000_000_000L);
         venue.churn(300, 1);
@@ -44,7 +44,7 @@ class LostFeedHistoryTest {
     void aSubscriberGoesOnThroughRestartsThatLoseNothing(BookView view) {
         client.subscribe(1, view, MarketDataClient.FROM_SNAPSHOT);
         for (long timeline = 0x11; timeline <= 0x18; timeline++) {
-            venue.startTimeline(timeline);
+            venue.startTimelineWithPrice(timeline);
             venue.churn(100, 1);
             venue.runUntil("the end of the feed", () -> client.nextNumber(1) == last() + 1);
         }
@@ -56,6 +56,10 @@ class LostFeedHistoryTest {
     @ParameterizedTest
     @EnumSource(names = {"Orders", "Levels", "Conflated"})
     void oneThatIsBeyondTheEndOfItsTimelineIsRefusedThoughTheNumberExistsAgain(BookView view) {
+        client.subscribe(1, view, MarketDataClient.FROM_SNAPSHOT);
+        venue.runUntil("a book to go on from", () -> client.nextNumber(1) == last() + 1);
+        client.unsubscribe(1);
+        venue.run(10);
         long end = restart();
 
         assertThat(refusal(view, end + 2, "000000000A")).isEqualTo("1 HistoryLost 0");
@@ -74,7 +78,7 @@ class LostFeedHistoryTest {
 
     private long restart() {
         long end = last();
-        venue.startTimeline(0xB);
+        venue.startTimelineWithPrice(0xB);
         venue.churn(300, 1);
         return end;
     }

@@ -19,7 +19,8 @@ class LostHistoryTest extends DropCopyScene {
 
     @BeforeEach
     void startATimeline() {
-        venue.startTimeline(0x7700_0000_00ABL << 8);
+        venue.startTimelineWithPrice(0x7700_0000_00ABL << 8);
+        venue.run(20); // Until the front ends have heard of it.
     }
 
     /** Some are below the answer to the first Logon, one fits it, and the answers climb past the rest. */
@@ -94,10 +95,23 @@ class LostHistoryTest extends DropCopyScene {
         firm.expect("14 8 4-1-000000AB00");
     }
 
+    /** If it stayed, it would pass the limit unchecked, and its next Logon would be told of a loss. */
+    @Test
+    void aConnectionDoesNotOutliveItsTimeline() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 3));
+        firm.expect("4 A", "3 4 again 4", "4 4 again 5", "5 4 6");
+
+        venue.startTimelineWithPrice(9);
+        trade(1);
+
+        firm.expect("closed");
+    }
+
     @Test
     void anotherTimelineDoesNotHideTheLoss() {
         trade(5);
-        venue.startTimeline(9);
+        venue.startTimelineWithPrice(9);
+        venue.run(20);
 
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 4))
                 .expect("0 5 " + CAUSE, "closed");

@@ -212,7 +212,12 @@ final class ScriptedVenue implements Clock, Network {
                 RecordKind.SERVICE,
                 0,
                 blank(new TimelineStartedEncoder()).timelineId(id).cause(TimelineCause.ColdStart));
-        indexPrice(1, MID); // The old one has ended with its timeline.
+    }
+
+    /** The old price ends with its timeline, and nobody can trade without one. */
+    void startTimelineWithPrice(long id) {
+        startTimeline(id);
+        indexPrice(1, MID);
     }
 
     void changePassword(int sessionId, String password) {

@@ -241,7 +241,7 @@ class StockEnginesTest {
     }
 
     private void startTimeline() {
-        venue.startTimeline(0xABCDE);
+        venue.startTimelineWithPrice(0xABCDE);
         timeline = "-00000ABCDE";
         venue.run(10);
     }
