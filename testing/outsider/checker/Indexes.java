@@ -35,6 +35,9 @@ final class Indexes implements Prices {
         if (mark != index.price) checker.findings.broken("wrong-mark", "the mark was " + mark + ", not " + index.price + ", after " + Findings.hex(outcome));
     }
 
+    @Override
+    public void onTimeline() { indexes.values().forEach(index -> index.observed = index.suspectObserved = 0); }
+
     /** Before its first price, a book goes by the time of its listing, which this does not follow. */
     @Override
     public boolean mayBeUntrusted(long now) {

@@ -5,6 +5,8 @@ interface Prices {
 
     void onPrice(int session, byte[] request, byte[] outcome);
 
+    void onTimeline();
+
     boolean mayBeUntrusted(long now);
 
     static boolean follows(long price, long other) { return Math.abs(price - other) <= Math.max(1, other * STEP_BPS / 10_000); }

@@ -45,6 +45,9 @@ final class Votes implements Prices {
         if (index.later.arrived - index.earlier.arrived <= WAIT && (mark < low || mark > high || mustBeTaken && refused)) report("index-held", request, outcome, mark);
     }
 
+    @Override
+    public void onTimeline() { indexes.values().forEach(index -> index.earlier = index.later = null); }
+
     private static void hear(Index index, int session, Word word) {
         index.newest = Math.max(index.newest, word.observed);
         if (session == Market.THIRD_FEED) return;

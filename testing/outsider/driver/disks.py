@@ -169,11 +169,11 @@ def all_sequencers_lose_their_disks(trial, cluster, network):
 
 @act()
 def archive_fills(trial, cluster, network):
-    def thinned():
-        return {path.name for node in cluster("risk") for path in node.directory.glob("output/*.undelivered")}
+    def megabytes():
+        return min(sum(path.stat().st_size for path in node.directory.glob("output/*") if path.exists()) for node in cluster("risk")) >> 20
 
-    before = thinned()
-    await_that("chunks to be thinned", lambda: len(thinned() - before) < 4)
+    wanted = max(8, megabytes()) + 8
+    await_that("the archives to outgrow their size", lambda: megabytes() < wanted)
 
 
 @act()

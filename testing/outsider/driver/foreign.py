@@ -10,7 +10,8 @@ def give_foreign_disks(trial, nodes):
     for node in nodes:
         node.wipe()
         shell(f"cp -a --sparse=always {node.foreign_copy} {node.directory}")
-        (node.directory / "cluster").unlink()  # With it, the node would simply refuse to start.
+        if "relay" not in node.roles:
+            (node.directory / "cluster").unlink()  # With it, the node would refuse to start, as a relay must.
         trial.say("foreign disk", node)
 
 

@@ -1,6 +1,7 @@
 """Strangers, and holders of a few sessions of their own, at every port for clients. The timed clients must not suffer for it."""
 
 import contextlib
+import functools
 import multiprocessing
 import os
 import random
@@ -14,10 +15,22 @@ from acts import act
 FIRST_HOSTILE, FIRST_TRADER = 30, 100
 ORDERS, FEEDS, QUERIES, CLEARING = ("orders", 2), ("feeds", 2), ("queries", 4), ("clearing", 5)
 NOT_PERMITTED = 3
+CRC_TABLE = [functools.reduce(lambda crc, _: crc >> 1 ^ 0x82F63B78 * (crc & 1), range(8), byte) for byte in range(256)]
+
+
+def crc32c(data: bytes) -> int:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc = CRC_TABLE[(crc ^ byte) & 255] ^ crc >> 8
+    return crc ^ 0xFFFFFFFF
+
+
+def with_its_sum(data: bytes) -> bytes:
+    return data + b"\0\x0d+sum=%08x" % crc32c(data) if os.environ["MERIDIAN_INSECURE"] == "1" else data
 
 
 def packet(kind, payload=b""):
-    return struct.pack(">H", len(payload) + 1) + kind + payload
+    return with_its_sum(struct.pack(">H", len(payload) + 1) + kind + payload)
 
 
 def request(template, layout, *fields):
@@ -25,7 +38,7 @@ def request(template, layout, *fields):
 
 
 def login(session, password="outsider", first=0):
-    return packet(b"L", f"{session:<6}{password:<10}{'':10}{first:>20}".encode())
+    return with_its_sum(b"") + packet(b"L", f"{session:<6}{password:<10}{'':10}{first:>20}".encode())
 
 
 class Attacker:
