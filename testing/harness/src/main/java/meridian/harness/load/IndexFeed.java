@@ -1,5 +1,6 @@
 package meridian.harness.load;
 
+import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,7 @@ import meridian.harness.workload.Workload;
 
 /** Publishes the {@link IndexPrices} by the clock, on a thread of its own. */
 public final class IndexFeed implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final OperatorClient feed;
@@ -17,11 +19,13 @@ public final class IndexFeed implements AutoCloseable {
     private final Timeline timeline;
     private volatile long startNanos = Long.MAX_VALUE;
 
-    /** Takes over the client, which must be logged in as the price feed. */
+    /** Takes over the client, which must be logged in as the price feed. Returns when every book has its first price, and so takes orders. */
     public IndexFeed(Workload workload, OperatorClient feed) {
         this.feed = feed;
         prices = new IndexPrices(workload, feed);
         timeline = new Timeline(workload.phases());
+        prices.publishAll(1);
+        feed.awaitOutcomes(PATIENCE);
         timer.scheduleWithFixedDelay(this::publish, 0, IndexPrices.BEAT_MILLIS, TimeUnit.MILLISECONDS);
     }
 

@@ -62,15 +62,20 @@ final class LoadWarmUp {
                     new Share(0, 1),
                     null,
                     null);
-            return trade(new Traders(assignment, network, recorder), network);
+            int feedId = Market.PRICE_FEED_SESSION;
+            var feed = new SessionConfig(List.of(gateway), feedId, passwords.of(feedId));
+            IndexFeed index = new IndexFeed(WORKLOAD, OperatorClient.connect(feed, PATIENCE));
+            try (index) {
+                return trade(new Traders(assignment, network, recorder), network);
+            }
         } finally {
             Files.delete(recording);
         }
     }
 
     private static Measurements trade(Load load, Network network) {
-        long endNanos = RunClock.now() + PATIENCE.toNanos();
         for (Step step : STEPS) {
+            long endNanos = RunClock.now() + PATIENCE.toNanos();
             load.begin(step, RunClock.now());
             do {
                 network.poll(load.doWork(RunClock.now()));

@@ -19,6 +19,12 @@ public final class IndexPrices {
         instruments = workload.instruments();
     }
 
+    public void publishAll(double priceFactor) {
+        for (int each = 0; each < BEATS_PER_ROUND; each++) {
+            publishNext(priceFactor);
+        }
+    }
+
     public void publishNext(double priceFactor) {
         for (int instrumentId = beat + 1; instrumentId <= instruments; instrumentId += BEATS_PER_ROUND) {
             feed.indexPrice(instrumentId, market.mid(instrumentId, priceFactor));

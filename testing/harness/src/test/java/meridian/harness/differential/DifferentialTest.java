@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 import meridian.reference.model.Case;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,9 @@ class DifferentialTest {
                 .filter(value -> !Set.of("SBE_UNKNOWN", "NULL_VAL").contains(value.name()))
                 // No sequence leads to this one, but only a migration.
                 .filter(value -> value != RejectReason.ReferenceContentsUnknown)
+                // Only a rollback leads to this one, and that takes two cluster versions.
+                .filter(value ->
+                        value != RejectReason.VersionInUse || KnownVersions.ALL.newest() > ClusterVersions.FIRST)
                 .toList();
         assertThat(reached).as("what the generator reached").containsAll(everyOutcome);
     }

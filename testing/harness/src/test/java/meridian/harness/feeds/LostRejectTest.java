@@ -95,6 +95,9 @@ class LostRejectTest {
             }
             while (true) {
                 try (Call next = new Call(port.accept())) {
+                    if (!next.hasNext()) {
+                        continue; // An engine that is still ending its last call may hang up on this one too.
+                    }
                     assertThat(next.next()).isEqualTo("Logon");
                     // A Reject and a Logout use up two of the engine's numbers. So do two Logons that nobody answers.
                     if (next.lastNumber >= 4) {
@@ -140,13 +143,20 @@ class LostRejectTest {
                             .byteArray());
         }
 
-        String next() throws IOException {
+        boolean hasNext() throws IOException {
             byte[] bytes = new byte[4_096];
             while (heard.isEmpty()) {
                 int length = socket.getInputStream().read(bytes);
-                assertThat(length).as("bytes read").isPositive();
+                if (length < 0) {
+                    return false;
+                }
                 reader.read(new UnsafeBuffer(bytes), 0, length);
             }
+            return true;
+        }
+
+        String next() throws IOException {
+            assertThat(hasNext()).as("a message before the end").isTrue();
             return heard.remove();
         }
 

@@ -15,5 +15,6 @@ class LoadWarmUpTest {
 
         assertThat(measurements.count("sent.cancel")).isPositive();
         assertThat(measurements.count("levels_crossed")).isPositive();
+        assertThat(measurements.count("rejected.NoPriceQuorum")).isZero();
     }
 }
