@@ -110,6 +110,9 @@ public final class Applier implements Duty, Standing {
         int work = restore != null ? restore(nowNanos) : apply(nowNanos);
         work += server.doWork(nowNanos);
         if (restore == null) {
+            if (followedLeader) {
+                server.backfill(nowNanos);
+            }
             lookAfterItself();
         }
         return work;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
+import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.stream.block.Block;
@@ -18,6 +19,8 @@ import meridian.stream.net.StreamReader;
  */
 final class StreamRefill implements AutoCloseable {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final int URGENT_SNAPSHOT_INTERVALS = 2;
 
     private final Node node;
     private final Network network;
@@ -71,7 +74,7 @@ final class StreamRefill implements AutoCloseable {
             dropOwnStream();
         }
         if (reader == null) {
-            readFrom(newest().lastSequence() + 1);
+            readFrom(Math.max(newest().lastSequence() + 1, oldestUrgent()));
         } else if (reader.gone()) {
             skipTo(reader.oldest());
         } else if (nowNanos - progressNanos > PATIENCE_NANOS) {
@@ -86,6 +89,15 @@ final class StreamRefill implements AutoCloseable {
     /** How far the fetch has come. For any thread. */
     long lastSequence() {
         return newest().lastSequence();
+    }
+
+    /**
+     * Days of history would keep an empty member from voting for hours. So it first fetches only as much as replicas need after
+     * their snapshots, and the rest once it serves.
+     */
+    private long oldestUrgent() {
+        long interval = Math.min(target.sequence(), node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES));
+        return log.oldestSequence() > log.lastSequence() ? target.sequence() - URGENT_SNAPSHOT_INTERVALS * interval : 1;
     }
 
     private StreamLog newest() {

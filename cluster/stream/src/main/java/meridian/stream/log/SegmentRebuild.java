@@ -15,17 +15,19 @@ import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
 
 /**
- * A fresh copy of a damaged segment. It takes the old one's place only if it ends in the digest that the following
+ * A fresh copy of a segment that is damaged, or older than the log's oldest. It takes its place only if it ends in the digest that the following
  * segment starts from, so it may come from anybody. Every method blocks on the disk.
  */
 public final class SegmentRebuild implements AutoCloseable {
     private final StreamLog log;
-    private final long firstSequence;
+    private final boolean isOlder;
+    private long firstSequence;
     private final Segment successor;
     private final Path temporary;
     private FileChannel file;
 
-    private SegmentRebuild(StreamLog log, long firstSequence, Segment successor) {
+    private SegmentRebuild(StreamLog log, long firstSequence, Segment successor, boolean isOlder) {
+        this.isOlder = isOlder;
         this.log = log;
         this.firstSequence = firstSequence;
         this.successor = successor;
@@ -52,11 +54,23 @@ public final class SegmentRebuild implements AutoCloseable {
         for (long next : firsts.tailSet(sequence, false)) {
             Optional<Segment> successor = headerOf(log.directory(), next);
             if (first != null && successor.isPresent()) {
-                return Optional.of(new SegmentRebuild(log, first, successor.get()));
+                return Optional.of(new SegmentRebuild(log, first, successor.get(), false));
             }
             first = next;
         }
         return Optional.empty();
+    }
+
+    /** About this many records before the log's oldest. Empty if that segment cannot say what it follows. */
+    public static Optional<SegmentRebuild> before(StreamLog log, long records) throws IOException {
+        return headerOf(log.directory(), log.oldestSequence())
+                .filter(oldest -> oldest.firstSequence() > 1)
+                .map(oldest -> new SegmentRebuild(log, Math.max(1, oldest.firstSequence() - records), oldest, true));
+    }
+
+    /** Whether it lies before the log, and so may begin with any block. */
+    public boolean isOlder() {
+        return isOlder;
     }
 
     private static Optional<Segment> headerOf(Path directory, long firstSequence) throws IOException {
@@ -79,7 +93,9 @@ public final class SegmentRebuild implements AutoCloseable {
     public void write(byte[] blocks, int length) throws IOException {
         if (file == null) {
             Block first = new Block().wrap(blocks, 0);
-            if (first.firstSequence() != firstSequence) {
+            if (isOlder) {
+                firstSequence = first.firstSequence();
+            } else if (first.firstSequence() != firstSequence) {
                 throw new IOException("the copy begins at " + first.firstSequence());
             }
             file = new Segment(firstSequence, first.previousDigest()).create(temporary);
@@ -93,13 +109,20 @@ public final class SegmentRebuild implements AutoCloseable {
             throw new IOException("the copy belongs to another history");
         }
         log.withFiles(() -> {
-            // Retention or a truncation may have overtaken us.
-            if (Long.valueOf(firstSequence).equals(log.files().firsts().lower(successor.firstSequence()))
-                    && log.files().firsts().contains(successor.firstSequence())) {
+            if (isStillWanted(log.files().firsts())) {
                 Files.move(temporary, Segment.path(log.directory(), firstSequence), ATOMIC_MOVE);
                 SharedDisk.forceDirectory(log.directory());
+                log.files().firsts().add(firstSequence);
+                log.ring().oldestSequence(log.files().firsts().first());
             }
         });
+    }
+
+    /** Retention or a truncation may have overtaken us. */
+    private boolean isStillWanted(NavigableSet<Long> firsts) throws IOException {
+        Long before = firsts.lower(successor.firstSequence());
+        return (isOlder ? before == null : Long.valueOf(firstSequence).equals(before))
+                && headerOf(log.directory(), successor.firstSequence()).equals(Optional.of(successor));
     }
 
     @Override

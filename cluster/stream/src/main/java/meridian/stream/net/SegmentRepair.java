@@ -19,6 +19,10 @@ import org.agrona.ExpandableArrayBuffer;
 final class SegmentRepair implements Duty {
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MOST_REST_DOUBLINGS = 8;
+    private static final int USUAL_RECORD_BYTES = 64;
+
     private final Node node;
     private final Network network;
     private final StreamLog log;
@@ -28,6 +32,8 @@ final class SegmentRepair implements Duty {
     private long progressNanos;
     private StreamReader reader;
     private int attempts;
+    private long beganNanos;
+    private long backfillDueNanos;
 
     /** While set, the fields belong to the background. */
     private volatile boolean diskBusy;
@@ -38,6 +44,7 @@ final class SegmentRepair implements Duty {
         this.node = node;
         this.network = network;
         this.log = log;
+        backfillDueNanos = node.clock().nanoTime();
     }
 
     boolean isBusy() {
@@ -57,6 +64,16 @@ final class SegmentRepair implements Duty {
         });
     }
 
+    /** Fetches the segment before the log's oldest, if that is still to be kept. */
+    void backfill(long nowNanos) {
+        if (!isBusy() && log.oldestSequence() > Math.max(1, log.retainFrom()) && nowNanos - backfillDueNanos >= 0) {
+            beganNanos = nowNanos;
+            backfillDueNanos = nowNanos + (LEAST_REST_NANOS << Math.min(attempts, MOST_REST_DOUBLINGS));
+            onDisk(() -> rebuild = SegmentRebuild.before(log, StreamLog.segmentBytes(node) / USUAL_RECORD_BYTES)
+                    .orElse(null));
+        }
+    }
+
     @Override
     public int doWork(long nowNanos) {
         if (diskBusy) {
@@ -67,7 +84,15 @@ final class SegmentRepair implements Duty {
             return 0;
         }
         if (reader == null) {
-            startFetching(nowNanos);
+            startFetching(rebuild.firstSequence(), nowNanos);
+        } else if (rebuild.isOlder() && reader.nextSequence() == rebuild.firstSequence() && reader.gone()) {
+            long oldest = reader.oldest();
+            close();
+            if (oldest > rebuild.lastSequence()) {
+                onDisk(() -> abandon("no peer has it"));
+                return 0;
+            }
+            startFetching(oldest, nowNanos);
         }
         int work = reader.doWork(nowNanos);
         if (work > 0) {
@@ -85,11 +110,11 @@ final class SegmentRepair implements Duty {
         return work;
     }
 
-    private void startFetching(long nowNanos) {
+    private void startFetching(long sequence, long nowNanos) {
         var servers = new ArrayList<>(StreamReader.sourcesFor(node));
         // Should a peer's copy turn out to be of another history, the next attempt starts elsewhere.
         Collections.rotate(servers, -attempts);
-        reader = StreamReader.ofAnyKeeper(node.clock(), network, servers, rebuild.firstSequence(), this::onBlock);
+        reader = StreamReader.ofAnyKeeper(node.clock(), network, servers, sequence, this::onBlock);
         fetchedBytes = 0;
         progressNanos = nowNanos;
     }
@@ -111,13 +136,20 @@ final class SegmentRepair implements Duty {
     private void install() throws IOException {
         write();
         rebuild.install(lastDigest);
-        node.admin().event("stream_repaired", rebuild.firstSequence(), "up to " + rebuild.lastSequence());
+        if (rebuild.isOlder()) {
+            // It rests for as long as it has worked, since orders wait for this disk.
+            backfillDueNanos = 2 * node.clock().nanoTime() - beganNanos;
+        } else {
+            node.admin().event("stream_repaired", rebuild.firstSequence(), "up to " + rebuild.lastSequence());
+        }
         attempts = 0;
         discardRebuild();
     }
 
     private void abandon(String reason) {
-        node.admin().event("stream_unrepaired", rebuild == null ? 0 : rebuild.firstSequence(), reason);
+        if (rebuild == null || !rebuild.isOlder()) {
+            node.admin().event("stream_unrepaired", rebuild == null ? 0 : rebuild.firstSequence(), reason);
+        }
         attempts++;
         discardRebuild();
     }

@@ -106,6 +106,11 @@ public final class StreamServer implements Duty {
         return work + repair.doWork(nowNanos);
     }
 
+    /** Goes on fetching, newest first, the retained history that is older than the log. For a log that is following live. */
+    public void backfill(long nowNanos) {
+        repair.backfill(nowNanos);
+    }
+
     @Override
     public long idleNanos() {
         return pacing ? PACING_NANOS : IDLE_NANOS;
