@@ -106,6 +106,13 @@ public final class StreamCluster implements AutoCloseable {
         }
     }
 
+    /** Restarts a sequencer, which then reports timelines of its own. */
+    public void report(Timelines own, String name) {
+        stop(name);
+        standings.put(name, new Standing.Fixed(List.of(1, 2, 3), 0, false, own));
+        start(name);
+    }
+
     public void stop(String... names) {
         for (String name : names) {
             logs.remove(name);

@@ -52,6 +52,7 @@ public final class Applier implements Duty, Standing {
     private Position applied;
     private Membership membership;
     private long forcedTerm;
+    private long savedTimelineId;
 
     /** Whether the stream has reached a live leader's input. Until then its last timeline may be about to end. */
     private boolean followedLeader;
@@ -152,7 +153,10 @@ public final class Applier implements Duty, Standing {
             leadNanos = Entry.leadNanos(input);
             stampNanos = Math.max(stampNanos, Entry.timeNanos(input));
             if (block != null) {
-                timelines.save(numbering.timelines());
+                if (block.timelineId() != savedTimelineId) {
+                    savedTimelineId = block.timelineId();
+                    timelines.save(numbering.timelines());
+                }
                 log.append(block);
                 forceOncePerTerm(entry.position().term());
             }
@@ -295,6 +299,7 @@ public final class Applier implements Duty, Standing {
         stopRefill();
         streamAligned = false;
         followedLeader = false;
+        savedTimelineId = Timelines.NO_ID;
 
         forcedTerm = Position.NONE.term();
         replayed = false;

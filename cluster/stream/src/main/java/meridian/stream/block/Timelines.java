@@ -87,8 +87,11 @@ public record Timelines(List<Timeline> all) {
 
     /** Whether this is the earlier table, or that table with more timelines. Allocates nothing. */
     public boolean continues(Timelines earlier) {
-        int shared = earlier.all.size();
-        return shared == 0 || (all.size() >= shared && all.get(shared - 1).equals(earlier.all.get(shared - 1)));
+        boolean same = all.size() >= earlier.all.size();
+        for (int i = 0; same && i < earlier.all.size(); i++) {
+            same = all.get(i).equals(earlier.all.get(i));
+        }
+        return same;
     }
 
     public int encodedBytes() {

@@ -70,17 +70,22 @@ final class Quorum implements AutoCloseable {
     /** The table that a majority reports at this moment, or null. */
     Timelines agreedTimelines(long nowNanos) {
         for (int i = 0; i < sources.length; i++) {
-            if (isVoting(i, nowNanos) && reportsOf(sources[i].timelines().currentId(), nowNanos) >= voters.majority()) {
+            if (isVoting(i, nowNanos) && reportsOf(sources[i].timelines(), nowNanos) >= voters.majority()) {
                 return sources[i].timelines();
             }
         }
         return null;
     }
 
-    private int reportsOf(long timelineId, long nowNanos) {
+    /** The whole table counts, since a sequencer with damaged memory can begin the right timeline at a wrong number. */
+    private int reportsOf(Timelines table, long nowNanos) {
         int count = 0;
         for (int i = 0; i < sources.length; i++) {
-            count += isVoting(i, nowNanos) && sources[i].timelines().currentId() == timelineId ? 1 : 0;
+            count += isVoting(i, nowNanos)
+                            && sources[i].timelines().continues(table)
+                            && table.continues(sources[i].timelines())
+                    ? 1
+                    : 0;
         }
         return count;
     }

@@ -128,6 +128,28 @@ class AbandonedBranchTest {
         }
     }
 
+    /** Damaged memory can make it number fewer records, so that the right timeline begins at a wrong number. */
+    @Test
+    void oneSequencerCannotMoveTheStartOfATimeline() {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.commit(5_000);
+            cluster.awaitReplica();
+            cluster.stop("relay-1");
+            cluster.report(History.TIMELINES.then(History.TIMELINE + 1, 1_001, 50), "sequencer-1");
+            cluster.beginTimelineAfter(5_000);
+            cluster.stop("sequencer-3");
+
+            cluster.start("relay-1");
+            cluster.await("it hears both", () -> cluster.number("relay-1", "head") == 5_000);
+            cluster.expectReplicaStaysAt(5_000);
+
+            assertThat(cluster.number("relay-1", "stream_abandoned")).isZero();
+            cluster.start("sequencer-3");
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+        }
+    }
+
     /** A sequencer that reports no voters does not vouch for what it says. */
     @Test
     void aMinorityCannotChangeARelaysTimelines() {
