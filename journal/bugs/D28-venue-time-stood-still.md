@@ -1,6 +1,6 @@
-# D28: Venue time stands still after the clocks have stepped back
+# D28: Venue time stood still after the clocks had stepped back
 
-Status: open.
+Status: fixed.
 
 Found by: a review of the fix for D4, by reading.
 
@@ -13,11 +13,11 @@ and with it liquidation. No session's allowance comes back, no order's deadline 
 
 ## Cause
 
-`VenueClock` follows a step back of up to 10 s at once, and the numbering keeps stamps from decreasing.
+`VenueClock` followed a step back of up to 10 s at once, and the numbering keeps stamps from decreasing.
 
 ## Fix
 
-None. We let venue time run 1% slow until the clocks had caught up, which is as much as front ends do not take for a lag. That ended the standstill, but left venue time ahead of the clocks for up to 17 minutes, and nothing on disk says by how much.
+A first attempt let venue time run 1% slow until the clocks had caught up, which is as much as front ends do not take for a lag. That ended the standstill, but left venue time ahead of the clocks for up to 17 minutes, and nothing on disk says by how much.
 When all sequencers were killed in that time, their outage was left out of venue time, and a tester had an order accepted after 7.7 s although its deadline was 1.5 s. Two steps that added up to over 10 s also left it ahead for good. So we undid it.
 
 Every other way of letting time go on has the same flaw, since time that goes on is ahead of clocks that have stepped back. After all sequencers have been killed, they have only the last stamp and their clocks.
@@ -30,16 +30,13 @@ Those are the same after an outage of 1 s with no lead as after one of 10 s with
 | Ask the front ends or replicas how long the outage was | A power cut takes their monotonic clocks too |
 | Stamp nothing until the clocks have caught up | Trading stops for those seconds, and they are still missing from venue time, so what waited passes for new |
 
-So a fix needs the lead over the clocks on disk, in each entry of the log. That is a new format.
+So a fix needs the lead over the clocks on disk, in each entry of the log. Entries and checkpoints now have it, and venue time runs 0.2% slow until the lead is gone. A cold start also begins a timeline, which rejects every older deadline and price even if the lead is wrong ([215](../215-venue-time.md)).
 
 ## Test
 
-`VenueClockTest.timeGoesOnWhenAMajorityOfTheClocksStepsBack` is expected to fail.
+`VenueClockTest.timeGoesOnWhenAMajorityOfTheClocksStepsBack`, which was expected to fail, `whateverTheClocksDoTimeKeepsNinetyNinePercentOfItsPace` and `aColdStartResumesAtTheClocksPlusTheRecordedLead`.
+`TimelineTest.anOrderFromBeforeAnOutageThatVenueTimeMissedIsRejected` has the scene that undid the first attempt.
 
 ## Cost
 
-None.
-
-## Still open
-
-If a majority of the sequencers' clocks steps back by up to 10 s, venue time stands still for as long. Meanwhile no price ages, no deadline passes and no allowance comes back, so have the clocks slewed and not stepped: `VenueClockTest.timeGoesOnWhenAMajorityOfTheClocksStepsBack`.
+One more field in each entry. After a step back of 9 s, stamps are ahead of the clocks for 75 minutes.

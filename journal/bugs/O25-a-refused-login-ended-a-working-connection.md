@@ -1,6 +1,6 @@
 # O25: A login whose responses were out of reach ended a working connection
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the clients, by reading.
 
@@ -16,15 +16,13 @@ Before such a login is sequenced, a front end looks for its first response. It m
 
 The question is now a probe, whose answer tells the two apart (`Replay.PROBE`). A login whose first response is out of reach is checked again for 350 ms, and then gets `try_again` without having been sequenced.
 
+At first a login still went ahead after 100 ms without an answer, for fear of holding up failovers. But it cannot be accepted without that very response, so going ahead saved only one read. It now waits,
+and has its password and the session's holder checked again every 100 ms. Taking silence for a refusal would have been shorter, but a merely slow archive would then have kept the client out.
+
 ## Test
 
-`LoginTest.soDoesOneWhoseResponseIsOutOfReach` and the case after it, which failed before.
+`LoginTest.soDoesOneWhoseResponseIsOutOfReach` and the case after it, which failed before, and `orIsSlowToBeFoundOutOfReach`, which was expected to fail.
 
 ## Cost
 
 A new form of an internal question and its answer. An older replica answers every probe as found. A login that waits for an archive no longer ends the connection that its client has left at a frozen front end, so that waits for the 3 s.
-
-## Still open
-
-A login still goes ahead if no answer has come in 100 ms, as when a snapshotter has just frozen, and may then be refused after it has ended the working connection. Waiting longer would hold up every failover in which the archives are busy
-(`LoginTest.orIsSlowToBeFoundOutOfReach`).

@@ -1,6 +1,6 @@
 # O26: Under TLS an orderly close did not cancel a session's orders
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the clients, on real processes.
 
@@ -16,14 +16,19 @@ Netty reports a close_notify as an event and leaves the channel open. Nothing li
 
 It ends the link, as the end of TCP does, after all that came before it has been delivered (`ChannelLink`).
 
+That left a goodbye waiting behind requests that were over the rate limit, since a paused socket was not read. Behind 30,000 it took up to 5.9 s, and a resting order was filled meanwhile.
+Now a paused socket is read ahead (`ReadAhead`), and the desk closes a connection as soon as it can see a close_notify, a Logout Request or the end of TCP.
+
 ## Test
 
-`EmptyRecordsTest.theOneThatSaysGoodbyeEndsTheLinkAfterAllThatCameBefore`, which failed before.
+`EmptyRecordsTest.theOneThatSaysGoodbyeEndsTheLinkAfterAllThatCameBefore`, which failed before, and `aGoodbyeIsNoticedBehindRequestsThatMustWait`, which was expected to fail.
 
 ## Cost
 
 A client cannot close its own half under TLS 1.3 and read on. It never could without TLS.
 
-## Still open
+A paused connection can hold 2 MiB, and those of one thread 16 MiB.
 
-Under TLS a close_notify cannot overtake the requests before it, so cancel-on-disconnect waits for those. Behind 30,000 that were over the rate limit it took up to 5.9 s, and a resting order was filled meanwhile, where an ordinary close of the socket took at most 1.3 s: `EmptyRecordsTest.aGoodbyeIsNoticedBehindRequestsThatMustWait`.
+## Limit
+
+A goodbye behind more than that is noticed only when it comes within reach, because nothing can overtake on a TCP connection. A new login ends the old connection at once.

@@ -130,7 +130,7 @@ final class Client implements SessionListener {
             lastRequestId++;
             waits.onRequest(sessionId, lastRequestId);
             lastRequest = Messages.copy(request, offset, length);
-            oracle.onRequestMade(sessionId, lastRequest);
+            oracle.onRequestMade(sessionId, lastRequest, lastResponse);
         }
     }
 

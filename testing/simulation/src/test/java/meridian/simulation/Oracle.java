@@ -43,6 +43,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * undamaged core computes. Whatever anybody says before its entry is committed finds nothing here to match.
  */
 final class Oracle implements RecordHandler {
+    /** @param heardOf the record of the last response that its client had */
+    private record Made(byte[] request, long heardOf) {}
+
     private final Trace trace;
     private final Numbering numbering = new Numbering(NumberingState.EMPTY);
     private final RecordCursor records = new RecordCursor();
@@ -51,11 +54,12 @@ final class Oracle implements RecordHandler {
     private final LongArrayList chains = new LongArrayList();
     private final Map<Long, Long> digests = new HashMap<>(Map.of(0L, Block.INITIAL_DIGEST));
     private final Map<Long, List<byte[]>> outputs = new HashMap<>();
-    private final Map<Integer, Queue<byte[]>> unsequenced = new HashMap<>();
+    private final Map<Integer, Queue<Made>> unsequenced = new HashMap<>();
     private final Map<Integer, Long> accessLostAt = new HashMap<>();
     /** Those of the account that is asked about, by the record that changed them. */
     private final NavigableMap<Long, List<BalanceView>> balances = new TreeMap<>(Map.of(0L, List.of()));
 
+    private long timelineStart;
     private long newestHeard;
     private long proposals;
     private long readersDisconnected;
@@ -91,8 +95,11 @@ final class Oracle implements RecordHandler {
         Violation.unless(kept || !judging, what);
     }
 
-    void onRequestMade(int sessionId, byte[] request) {
-        unsequenced.computeIfAbsent(sessionId, id -> new ArrayDeque<>()).add(request);
+    void onRequestMade(int sessionId, byte[] request, long lastResponse) {
+        List<byte[]> responses = output(Channel.RESPONSE, sessionId);
+        int heard = (int) Math.min(lastResponse, responses.size());
+        long heardOf = heard == 0 ? 0 : Envelope.sequence(new UnsafeBuffer(responses.get(heard - 1)), 0);
+        unsequenced.computeIfAbsent(sessionId, id -> new ArrayDeque<>()).add(new Made(request, heardOf));
     }
 
     void onCommit(Committed entry) {
@@ -118,11 +125,17 @@ final class Oracle implements RecordHandler {
         demand(timeNanos >= core.timeNanos(), () -> "time goes back at " + sequence);
         if (kind == RecordKind.REQUEST) {
             byte[] request = Messages.copy(payload, offset, length);
-            byte[] made = unsequenced.getOrDefault(writerId, new ArrayDeque<>()).poll();
+            Made next = unsequenced.getOrDefault(writerId, new ArrayDeque<>()).poll();
+            byte[] made = next == null ? null : next.request();
             demand(
-                    Arrays.equals(request, made) || isShedOrder(request, made),
+                    Arrays.equals(request, made)
+                            || isShedOrder(request, made)
+                            || (next != null && next.heardOf() < timelineStart && isExpired(request, made)),
                     () -> "record " + sequence + " is not session " + writerId + "'s next request: "
                             + Messages.text(request));
+        }
+        if (kind == RecordKind.SERVICE && writerId == 0 && sequence > 1) {
+            timelineStart = sequence;
         }
         model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
@@ -157,6 +170,13 @@ final class Oracle implements RecordHandler {
     /** The record that disabled the session or changed its password, or else the largest number. */
     long accessLostAt(int sessionId) {
         return accessLostAt.getOrDefault(sessionId, Long.MAX_VALUE);
+    }
+
+    /** A request that was made in an earlier timeline may be marked as such. */
+    private static boolean isExpired(byte[] sequenced, byte[] made) {
+        byte[] expired = made.clone();
+        Envelope.expire(new UnsafeBuffer(expired), 0, expired.length);
+        return Arrays.equals(sequenced, expired);
     }
 
     /** A front end may shed a new order or a replace, and nothing else. */

@@ -73,6 +73,7 @@ final class StreamRefill implements AutoCloseable {
         if (log.lastSequence() >= target.sequence()) {
             dropOwnStream();
         }
+        newest().upkeep(nowNanos);
         if (reader == null) {
             readFrom(Math.max(newest().lastSequence() + 1, oldestUrgent()));
         } else if (reader.gone()) {

@@ -20,6 +20,7 @@ import meridian.sequencer.numbering.NumberingState;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.BlockRing;
+import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
@@ -101,6 +102,10 @@ class StreamRefillTest {
                     StreamRefill refill = new StreamRefill(empty, network, log, target)) {
                 run(refill, network, log, () -> refill.lastSequence() == FOREIGN_END);
                 assertThat(log.lastSequence()).as("what has entered stream/").isZero();
+                // If only a further block had them written, a fetch that has filled its ring would wait for ever.
+                try (var files = new SegmentReader(empty.config().directory().resolve("incoming"))) {
+                    run(refill, network, log, () -> files.read(FOREIGN_END, new Block()) == SegmentReader.Result.FOUND);
+                }
             }
             serve(sound, soundLog);
             try (StreamLog log = openWithNoBackground(empty, archive);

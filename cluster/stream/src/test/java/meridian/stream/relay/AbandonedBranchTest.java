@@ -59,8 +59,10 @@ class AbandonedBranchTest {
                 .build())) {
             Path archive = cluster.config("relay-1").directory().resolve("stream-archive");
             cluster.node("matching-1").isolate(true);
+            cluster.commit(99_000);
+            cluster.awaitRelay("relay-1"); // It would skip what was released before it got there.
             cluster.releaseHistoryBefore(80_000);
-            cluster.commit(100_000);
+            cluster.commit(1_000);
             try (SegmentReader archived = new SegmentReader(archive)) {
                 cluster.await("the archive", () -> archived.read(50_000, new Block()) == SegmentReader.Result.FOUND);
             }

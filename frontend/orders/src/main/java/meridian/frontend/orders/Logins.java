@@ -136,8 +136,8 @@ final class Logins {
         while (!early.isEmpty() && nowNanos - early.element().untilNanos() >= 0) {
             waiting.add(early.remove().attempt());
         }
-        while (!searches.isEmpty() && nowNanos - searches.element().startNanos > SEARCH_NANOS) {
-            searches.remove().onEnd();
+        while (!searches.isEmpty() && nowNanos - searches.element().reviewedNanos > SEARCH_NANOS) {
+            searches.remove().review(nowNanos);
         }
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = nowNanos;
@@ -232,10 +232,12 @@ final class Logins {
             // Not kept for later, when it would evict a newer login made elsewhere.
             attempt.tryAgain("this session logs in too often");
         } else if (verdict.holder() == 0 || first == 0 || first == verdict.lastResponse() + 1) {
-            offer(attempt, verdict);
+            offer(attempt, verdict, isStale(attempt));
         } else if (first > verdict.lastResponse()) {
             // Only a login's own LoggedIn can tell the future from a replica's lag, so this is never final.
             retry(attempt, "response " + first + " does not exist here yet");
+        } else if (isStale(attempt)) {
+            attempt.tryAgain("this front end was held up");
         } else {
             Search search = new Search(attempt, verdict);
             searches.add(search);
@@ -263,8 +265,8 @@ final class Logins {
         }
     }
 
-    private void offer(LoginAttempt attempt, LoginVerdict verdict) {
-        if (attempt.connection().isClosed() || justWoke.getAsBoolean() || isStale(attempt)) {
+    private void offer(LoginAttempt attempt, LoginVerdict verdict, boolean judgedLate) {
+        if (attempt.connection().isClosed() || justWoke.getAsBoolean() || judgedLate) {
             attempt.tryAgain("this front end was held up");
             return;
         }
@@ -285,17 +287,31 @@ final class Logins {
         }
     }
 
-    /** Finds out whether a response is gone or out of reach. Unless history says so soon, the login goes ahead. */
+    /** Finds out whether a response is gone or out of reach. The login waits for that, since it could not be accepted without the response. */
     private final class Search implements Replay.Reader {
-        private final long startNanos = clock.nanoTime();
         private final LoginAttempt attempt;
         private final LoginVerdict verdict;
 
+        private long reviewedNanos = clock.nanoTime();
         private boolean over;
 
         Search(LoginAttempt attempt, LoginVerdict verdict) {
             this.attempt = attempt;
             this.verdict = verdict;
+        }
+
+        /** It waits only for as long as its verdict holds. */
+        void review(long nowNanos) {
+            over |= attempt.connection().isClosed();
+            if (!over) {
+                reviewedNanos = nowNanos;
+                searches.add(this);
+                attempt.askStanding(replicas, this::isWanted, standing -> {
+                    if (!standing.verdict().admits() || standing.verdict().holder() != verdict.holder()) {
+                        onOutOfReach();
+                    }
+                });
+            }
         }
 
         @Override
@@ -310,7 +326,7 @@ final class Logins {
         public void onEnd() {
             if (!over) {
                 over = true;
-                offer(attempt, verdict);
+                offer(attempt, verdict, false); // It names the epoch that it replaces, so it evicts no later login.
             }
         }
 

@@ -106,9 +106,6 @@ class LoginTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "O25: a login goes ahead after 100 ms without a word",
-            withExceptions = AssertionError.class)
     void orIsSlowToBeFoundOutOfReach() {
         BareClient working = withResponsesThatOnlyTheArchivesHave();
         venue.replicas().forEach(replica -> replica.replaysWait = replica.archivesAreAway = true);
