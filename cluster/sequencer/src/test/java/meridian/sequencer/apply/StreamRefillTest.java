@@ -17,6 +17,7 @@ import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.sequencer.numbering.NumberingState;
+import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.BlockRing;

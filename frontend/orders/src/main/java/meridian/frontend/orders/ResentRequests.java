@@ -46,6 +46,10 @@ final class ResentRequests {
         if (deadline == 0 && madeNanos == 0) {
             return false;
         }
+        if (deadline == Envelope.EXPIRED || madeNanos == Envelope.EXPIRED) {
+            over = true; // This client marks them itself.
+            return false;
+        }
         long venueNanos = Math.max(loginVenueNanos + intake.clockNanos() - loginNanos, intake.venueNanos());
         if (madeNanos < loginVenueNanos || madeNanos > venueNanos + TOLERANCE_NANOS) {
             lastMisdatedId = Envelope.requestId(request, offset);

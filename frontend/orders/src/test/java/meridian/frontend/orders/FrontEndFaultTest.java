@@ -170,8 +170,22 @@ class FrontEndFaultTest {
     }
 
     @Test
+    void aSlowReplayIsWaitedForBeforeAWorkingConnectionIsEnded() {
+        BareClient working = loggedIn(venue, 1, ALICE, 0);
+        venue.replicas().forEach(replica -> replica.replaysWait = true);
+        BareClient resuming = loggedIn(venue, 2, ALICE, 1);
+        venue.runMillis(5_000);
+        assertThat(working.closed).isFalse();
+        venue.replicas().forEach(replica -> replica.replaysWait = false);
+        venue.runMillis(10); // As for any login, since it is sequenced only now.
+
+        assertThat(resuming.responses).hasSize(3);
+    }
+
+    @Test
     void aSlowReplayIsWaitedFor() {
-        loggedIn(venue, 1, ALICE, 0);
+        loggedIn(venue, 1, ALICE, 0).link.close();
+        venue.runMillis(10);
         venue.replicas().forEach(replica -> replica.replaysWait = true);
         BareClient resuming = loggedIn(venue, 2, ALICE, 1);
         venue.runMillis(5_000);

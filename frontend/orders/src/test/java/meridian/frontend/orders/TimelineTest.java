@@ -142,6 +142,22 @@ class TimelineTest {
     }
 
     @Test
+    void aNewOrderIsTakenRightBehindOneThatItsClientHasMarked() {
+        BareClient first = resume("", 0);
+        UnsafeBuffer order = orderMadeNow(1);
+        Envelope.expire(order, 0, order.capacity());
+        outage(8_000, 7_900);
+
+        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
+        second.request(order);
+        second.request(orderMadeNow(2));
+        venue.runMillis(10);
+
+        assertThat(second.outcomes()).containsExactly(1L, 2L);
+        assertThat(second.last()).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
     void noPriceThatTheLibraryTookDuringSuchAnOutageCounts() {
         LibraryClient feed = new LibraryClient(venue, OPERATOR);
         venue.quorum = false;
