@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.meridian</groupId>
+      <artifactId>meridian-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.meridian</groupId>
       <artifactId>meridian-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

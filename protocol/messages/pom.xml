@@ -47,6 +47,7 @@
                 <classpath/>
                 <argument>uk.co.real_logic.sbe.SbeTool</argument>
                 <argument>${project.basedir}/src/main/resources/meridian.xml</argument>
+                <argument>${project.basedir}/src/main/resources/links.xml</argument>
               </arguments>
             </configuration>
           </execution>

@@ -1,6 +1,7 @@
 package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -23,8 +24,10 @@ import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
 import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.disk.DataFormat;
 import meridian.protocol.version.KnownVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,6 +90,7 @@ class ClusterVersionCommandTest {
             Shell.succeed(directory, "cluster-version --activate " + NEXT);
             Shell.succeed(directory, "cluster-version --finalise " + NEXT);
             awaitVersion(directory, NEXT + " is active, and final");
+            assertThatTheOldReleaseStartsNowhere(cluster, next);
             Shell.succeed(directory, "snapshot");
             assertThat(Shell.on(directory, "cluster-version --roll-back").output())
                     .contains("nothing to roll back");
@@ -99,6 +103,20 @@ class ClusterVersionCommandTest {
                     .hasSize(5)
                     .allMatch(replica -> replica.number("times_fenced") == 0 && replica.number("refused_records") == 0);
         }
+    }
+
+    private static void assertThatTheOldReleaseStartsNowhere(LocalCluster cluster, Distribution next) {
+        for (NodeConfig node : cluster.running()) {
+            Await.until(
+                    node.name(),
+                    TIMEOUT,
+                    () -> Await.unless(DataFormat.finalVersion(node.directory()) == NEXT, "it is not marked"));
+            assertThatThrownBy(() -> DataFormat.check(node.directory()))
+                    .hasMessageContaining("cluster version " + NEXT + ", which is final");
+        }
+        cluster.process("sequencer-1").stop();
+        cluster.start("sequencer-1", next); // It reads entries of both versions.
+        cluster.awaitReady(TIMEOUT);
     }
 
     /** Goes straight to the sequence, and returns its rejection. */

@@ -2,45 +2,28 @@ package meridian.delivery;
 
 import java.util.zip.CRC32C;
 import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
-/**
- * One message between a replica and a front end, being written or read. Each is a checksum, a kind, three numbers and a body.
- *
- * <pre>
- * kind      from       first     second          third       body
- * HELLO     front end  audience  start's secret
- * PING      front end
- * QUESTION  front end  ID        least sequence  topic       the question
- * WITHDRAW  front end  ID
- * OUTPUT    replica    after     through         venue time  the messages of those records: i32 length, i32 key, i64 number, bytes
- * PONG      replica    first: 1 if the risk replicas are behind; second: 1 if the venue's disks are full
- * ANSWER    replica    ID                                    the answer
- * </pre>
- */
+/** One message of {@code links.xml} between a replica and a front end, with its checksum after it, being written or read. */
 final class Frame {
-    enum Kind {
-        HELLO,
-        PING,
-        QUESTION,
-        WITHDRAW,
-        OUTPUT,
-        PONG,
-        ANSWER
-    }
+    private static final int CHECKSUM_BYTES = Integer.BYTES;
 
-    static final int BODY = 32;
-
-    private static final int KIND = 4;
-    private static final int FIRST = 8;
-    private static final int SECOND = 16;
-    private static final int THIRD = 24;
-    private static final Kind[] KINDS = Kind.values();
-
-    private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer(BODY);
+    private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+    private final LinkMessages messages = new LinkMessages();
     private final CRC32C crc = new CRC32C();
-    private int length = BODY;
+    private int template;
+    private int bodyOffset;
+    private int length;
+
+    /** Its fields can be set until it is sent. */
+    <E extends MessageEncoderFlyweight> E begin(E encoder) {
+        length = bodyOffset = LinkMessages.HEADER_BYTES + encoder.sbeBlockLength();
+        return messages.begin(encoder, bytes, 0);
+    }
 
     Frame append(DirectBuffer part, int offset, int partLength) {
         bytes.putBytes(length, part, offset, partLength);
@@ -53,50 +36,37 @@ final class Frame {
     }
 
     /** Leaves the body empty for the next. */
-    void send(Link link, Kind kind, long first, long second, long third) {
-        bytes.putInt(KIND, kind.ordinal());
-        bytes.putLong(FIRST, first);
-        bytes.putLong(SECOND, second);
-        bytes.putLong(THIRD, third);
-        bytes.putInt(0, checksum());
-        link.send(bytes, 0, length);
-        length = BODY;
+    void send(Link link) {
+        bytes.putInt(length, checksum());
+        link.send(bytes, 0, length + CHECKSUM_BYTES);
+        length = bodyOffset;
     }
 
     /** Takes a copy, and returns whether it is intact. TCP's own checksum misses too much for a fill to depend on it. */
     boolean read(DirectBuffer received, int offset, int receivedLength) {
-        if (receivedLength < BODY) {
-            return false;
-        }
-        length = 0;
-        append(received, offset, receivedLength);
+        bytes.putBytes(0, received, offset, receivedLength);
+        length = receivedLength - CHECKSUM_BYTES;
+        template = messages.read(bytes, 0, length);
+        bodyOffset = messages.bodyOffset();
         return isIntact();
     }
 
     boolean isIntact() {
-        return bytes.getInt(0) == checksum() && Integer.compareUnsigned(bytes.getInt(KIND), KINDS.length) < 0;
+        return template != LinkMessages.MALFORMED && bytes.getInt(length) == checksum();
     }
 
     Frame copy() {
         Frame copy = new Frame();
-        copy.length = 0;
-        return copy.append(bytes, 0, length);
+        copy.read(bytes, 0, length + CHECKSUM_BYTES);
+        return copy;
     }
 
-    Kind kind() {
-        return KINDS[bytes.getInt(KIND)];
+    int template() {
+        return template;
     }
 
-    long first() {
-        return bytes.getLong(FIRST);
-    }
-
-    long second() {
-        return bytes.getLong(SECOND);
-    }
-
-    long third() {
-        return bytes.getLong(THIRD);
+    <D extends MessageDecoderFlyweight> D as(D decoder) {
+        return messages.as(decoder);
     }
 
     DirectBuffer bytes() {
@@ -107,13 +77,17 @@ final class Frame {
         return length;
     }
 
+    int bodyOffset() {
+        return bodyOffset;
+    }
+
     int bodyLength() {
-        return length - BODY;
+        return length - bodyOffset;
     }
 
     private int checksum() {
         crc.reset();
-        crc.update(bytes.byteArray(), KIND, length - KIND);
+        crc.update(bytes.byteArray(), 0, length);
         return (int) crc.getValue();
     }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import meridian.platform.NodeConfig;
+import meridian.protocol.links.AnswerDecoder;
 import org.agrona.DirectBuffer;
 
 /**
@@ -94,19 +95,19 @@ final class OpenQuestions {
     }
 
     void onAnswer(Source from, Frame answer, long nowNanos) {
-        Open question = open.get(answer.first());
+        Open question = open.get(answer.as(new AnswerDecoder()).questionId());
         if (question == null) {
             return;
         }
         if (question.standing) {
-            question.asker.onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
+            question.asker.onAnswer(answer.bytes(), answer.bodyOffset(), answer.bodyLength());
             return;
         }
         question.putTo.remove(from);
-        long oldestKept = question.asker.oldestKeptIfRefusal(answer.bytes(), Frame.BODY);
+        long oldestKept = question.asker.oldestKeptIfRefusal(answer.bytes(), answer.bodyOffset());
         if (oldestKept == 0) {
             open.remove(question.id).withdraw();
-            question.asker.onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
+            question.asker.onAnswer(answer.bytes(), answer.bodyOffset(), answer.bodyLength());
             return;
         }
         if (question.awaited == null) {

@@ -4,10 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import meridian.delivery.Frame.Kind;
 import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.protocol.Envelope;
+import meridian.protocol.links.AnswerEncoder;
+import meridian.protocol.links.AudienceDecoder;
+import meridian.protocol.links.OutputEncoder;
+import meridian.protocol.links.PingDecoder;
+import meridian.protocol.links.PongEncoder;
+import meridian.protocol.links.QuestionDecoder;
+import meridian.protocol.links.QuestionWithdrawnDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -30,7 +36,9 @@ final class Outlet {
     private final int audience;
     private final int startSecret;
     private final Frame batch = new Frame();
+    private final OutputEncoder output = batch.begin(new OutputEncoder());
     private final Frame reply = new Frame();
+    private final PongEncoder pong = new PongEncoder();
     private final Long2ObjectHashMap<Question> unanswered = new Long2ObjectHashMap<>();
     private final Queue<Question> waiting = new ArrayDeque<>();
 
@@ -72,15 +80,22 @@ final class Outlet {
     }
 
     void onFrame(Frame frame) {
-        switch (frame.kind()) {
-            case PING -> reply.send(link, Kind.PONG, outlets.riskIsBehind() ? 1 : 0, outlets.disksAreFull() ? 1 : 0, 0);
-            case QUESTION -> {
+        switch (frame.template()) {
+            case PingDecoder.TEMPLATE_ID -> {
+                reply.begin(pong)
+                        .riskIsBehind((short) (outlets.riskIsBehind() ? 1 : 0))
+                        .disksAreFull((short) (outlets.disksAreFull() ? 1 : 0));
+                reply.send(link);
+            }
+            case QuestionDecoder.TEMPLATE_ID -> {
                 Question question = new Question(this, frame);
                 unanswered.put(question.id(), question);
                 waiting.add(question);
             }
-            case WITHDRAW -> unanswered.remove(frame.first());
-            default -> close();
+            case QuestionWithdrawnDecoder.TEMPLATE_ID ->
+                unanswered.remove(frame.as(new QuestionWithdrawnDecoder()).questionId());
+            case AudienceDecoder.TEMPLATE_ID -> close();
+            default -> {}
         }
     }
 
@@ -119,7 +134,8 @@ final class Outlet {
             if (outlets.certified() > sentThrough) {
                 sendBatch(outlets.certified());
             }
-            reply.append(answer, offset, length).send(link, Kind.ANSWER, question.id(), 0, 0);
+            reply.begin(new AnswerEncoder()).questionId(question.id());
+            reply.append(answer, offset, length).send(link);
         }
     }
 
@@ -128,7 +144,8 @@ final class Outlet {
     }
 
     private void sendBatch(long through) {
-        batch.send(link, Kind.OUTPUT, sentThrough, through, outlets.venueNanos());
+        output.after(sentThrough).through(through).venueNanos(outlets.venueNanos());
+        batch.send(link);
         sentThrough = through;
     }
 }

@@ -13,6 +13,7 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.links.AudienceDecoder;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -136,9 +137,16 @@ public final class Outlets implements LinkHandler, AutoCloseable {
             link.close();
         } else if (link.attachment() instanceof Outlet outlet) {
             outlet.onFrame(received);
-        } else if (received.kind() == Frame.Kind.HELLO
-                && admission.admits(link, (int) received.first(), (int) received.second())) {
-            Outlet outlet = new Outlet(this, link, (int) received.first(), (int) received.second());
+        } else if (received.template() == AudienceDecoder.TEMPLATE_ID) {
+            admit(link, received.as(new AudienceDecoder()));
+        } else {
+            link.close();
+        }
+    }
+
+    private void admit(Link link, AudienceDecoder wanted) {
+        if (admission.admits(link, wanted.audience(), wanted.startSecret())) {
+            Outlet outlet = new Outlet(this, link, wanted.audience(), wanted.startSecret());
             link.attach(outlet);
             all.add(outlet);
             byAudience

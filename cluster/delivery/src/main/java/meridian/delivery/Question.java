@@ -1,5 +1,6 @@
 package meridian.delivery;
 
+import meridian.protocol.links.QuestionDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -25,11 +26,12 @@ public final class Question {
 
     Question(Outlet outlet, Frame frame) {
         this.outlet = outlet;
-        id = frame.first();
-        leastSequence = frame.second();
-        topic = (int) frame.third();
+        QuestionDecoder asked = frame.as(new QuestionDecoder());
+        id = asked.questionId();
+        leastSequence = asked.leastSequence();
+        topic = asked.topic();
         body = new UnsafeBuffer(new byte[frame.bodyLength()]);
-        body.putBytes(0, frame.bytes(), Frame.BODY, frame.bodyLength());
+        body.putBytes(0, frame.bytes(), frame.bodyOffset(), frame.bodyLength());
     }
 
     public int topic() {

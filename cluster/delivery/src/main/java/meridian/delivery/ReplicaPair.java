@@ -13,6 +13,8 @@ import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.links.AnswerDecoder;
+import meridian.protocol.links.OutputDecoder;
 import org.agrona.DirectBuffer;
 
 /**
@@ -65,6 +67,7 @@ public final class ReplicaPair {
 
     private final ThirdLink third = new ThirdLink(this::connect);
     private final OpenQuestions questions;
+    private final OutputDecoder output = new OutputDecoder();
 
     private volatile List<String> served = List.of();
     private int nextReplica;
@@ -203,32 +206,33 @@ public final class ReplicaPair {
     }
 
     boolean joinsUp(Frame frame) {
-        return frame.kind() != Frame.Kind.OUTPUT || !started || frame.first() <= position;
+        return frame.template() != OutputDecoder.TEMPLATE_ID
+                || !started
+                || frame.as(output).after() <= position;
     }
 
     void take(Source source, Frame frame) {
-        if (frame.kind() == Frame.Kind.ANSWER) {
+        if (frame.template() == AnswerDecoder.TEMPLATE_ID) {
             questions.onAnswer(source, frame, clock.nanoTime());
-        } else if (frame.kind() == Frame.Kind.OUTPUT) {
+        } else if (frame.template() == OutputDecoder.TEMPLATE_ID) {
             takeOutput(source, frame);
-        } else {
-            source.close();
         }
     }
 
     private void takeOutput(Source source, Frame batch) {
+        batch.as(output);
         if (!started) {
-            startAfter(batch.first());
+            startAfter(output.after());
         }
         long before = position;
         // First, so that a question which a message prompts goes to a replica that has reached that message.
-        if (batch.second() > position || venueNanos == 0) {
-            position = Math.max(position, batch.second());
-            venueNanos = Math.max(venueNanos, batch.third());
+        if (output.through() > position || venueNanos == 0) {
+            position = Math.max(position, output.through());
+            venueNanos = Math.max(venueNanos, output.venueNanos());
             advancedNanos = position > before ? clock.nanoTime() : advancedNanos;
         }
         DirectBuffer messages = batch.bytes();
-        for (int at = Frame.BODY, next; at < batch.length(); at = next) {
+        for (int at = batch.bodyOffset(), next; at < batch.length(); at = next) {
             next = Messages.next(messages, at);
             long sequence = Envelope.sequence(messages, at + Messages.HEADER_BYTES);
             if (privateCopies != null && Messages.key(messages, at) != Channel.ACCESS_KEY) {

@@ -4,11 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import meridian.delivery.Frame.Kind;
 import meridian.platform.Clock;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.protocol.links.AudienceEncoder;
+import meridian.protocol.links.OutputDecoder;
+import meridian.protocol.links.PingEncoder;
+import meridian.protocol.links.PongDecoder;
+import meridian.protocol.links.QuestionEncoder;
+import meridian.protocol.links.QuestionWithdrawnEncoder;
 import org.agrona.DirectBuffer;
 
 /** A front end's link to one replica, from the attempt to connect until it is given up. */
@@ -24,6 +29,9 @@ final class Source implements LinkHandler {
     private final int startSecret;
     private final Frame outgoing = new Frame();
     private final Frame incoming = new Frame();
+    private final PingEncoder ping = new PingEncoder();
+    private final PongDecoder pong = new PongDecoder();
+    private final OutputDecoder output = new OutputDecoder();
 
     /** What has come from beyond the pair's position, and waits for the other replica to bring what lies between. */
     private final Queue<Frame> early = new ArrayDeque<>();
@@ -65,7 +73,8 @@ final class Source implements LinkHandler {
     @Override
     public void onOpen(Link opened) {
         abreastNanos = clock.nanoTime();
-        outgoing.send(link, Kind.HELLO, audience, startSecret, 0);
+        outgoing.begin(new AudienceEncoder()).audience(audience).startSecret(startSecret);
+        outgoing.send(link);
         link.flush();
     }
 
@@ -78,16 +87,18 @@ final class Source implements LinkHandler {
         }
         heardNanos = clock.nanoTime();
         serving = true;
-        if (incoming.kind() == Kind.PONG) {
+        if (incoming.template() == PongDecoder.TEMPLATE_ID) {
             awaitsPong = false;
             roundTripNanos = heardNanos - pingedNanos;
-            riskIsBehind = incoming.first() != 0;
-            disksAreFull = incoming.second() != 0;
+            incoming.as(pong);
+            riskIsBehind = pong.riskIsBehind() != 0;
+            disksAreFull = pong.disksAreFull() != 0;
             return;
         }
-        if (incoming.kind() == Kind.OUTPUT) {
-            through = incoming.second();
-            venueNanos = incoming.third();
+        if (incoming.template() == OutputDecoder.TEMPLATE_ID) {
+            incoming.as(output);
+            through = output.through();
+            venueNanos = output.venueNanos();
         }
         if (early.isEmpty() && pair.joinsUp(incoming)) {
             pair.take(this, incoming);
@@ -125,22 +136,28 @@ final class Source implements LinkHandler {
 
     /** The number after which its output starts, while it {@link #isEarly}. */
     long startsAfter() {
-        return early.element().first();
+        return early.element().as(output).after();
     }
 
     void ask(long id, long leastSequence, int topic, DirectBuffer body) {
-        outgoing.append(body, 0, body.capacity()).send(link, Kind.QUESTION, id, leastSequence, topic);
+        outgoing.begin(new QuestionEncoder())
+                .questionId(id)
+                .leastSequence(leastSequence)
+                .topic(topic);
+        outgoing.append(body, 0, body.capacity()).send(link);
     }
 
     void withdraw(long id) {
-        outgoing.send(link, Kind.WITHDRAW, id, 0, 0);
+        outgoing.begin(new QuestionWithdrawnEncoder()).questionId(id);
+        outgoing.send(link);
     }
 
     void poll(long nowNanos) {
         if (isServing() && !awaitsPong && nowNanos - pingedNanos >= PING_INTERVAL_NANOS) {
             awaitsPong = true;
             pingedNanos = nowNanos;
-            outgoing.send(link, Kind.PING, 0, 0, 0);
+            outgoing.begin(ping);
+            outgoing.send(link);
         }
         link.flush();
     }

@@ -19,8 +19,10 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.protocol.Envelope;
+import meridian.protocol.links.OutputEncoder;
 import meridian.simulator.Fabric;
 import meridian.simulator.Host;
 import meridian.simulator.Scheduler;
@@ -392,9 +394,11 @@ class ReplicaPairTest {
     }
 
     private byte[] damage(boolean fromServer, byte[] frame) {
-        if (damageNextFrame && fromServer && frame.length > Frame.BODY) {
+        if (damageNextFrame
+                && fromServer
+                && frame.length > LinkMessages.HEADER_BYTES + OutputEncoder.BLOCK_LENGTH + Integer.BYTES) {
             damageNextFrame = false;
-            frame[frame.length - 1] ^= 1;
+            frame[frame.length - Integer.BYTES - 1] ^= 1;
         }
         return frame;
     }

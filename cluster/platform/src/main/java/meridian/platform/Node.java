@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import meridian.platform.memory.Heap;
 import meridian.platform.net.Network;
+import meridian.protocol.version.ClusterVersions;
 
 /** What a running process offers to the role inside it. */
 public interface Node {
@@ -35,6 +36,14 @@ public interface Node {
     default LoginTickets tickets() {
         return LoginTickets.WITHOUT_KEYS;
     }
+
+    /** The latest cluster version that this node knows to be final. It decides the formats of what the node sends to others and writes. */
+    default int finalVersion() {
+        return ClusterVersions.FIRST;
+    }
+
+    /** For a node that reads this in the certified sequence or the committed log. Others hear of it through their links. */
+    default void onVersionFinal(int version) {}
 
     /** A network for one duty; pass both to {@link #run}. */
     Network newNetwork();

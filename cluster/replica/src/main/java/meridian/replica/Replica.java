@@ -78,9 +78,10 @@ public final class Replica implements Duty {
     private final DiskCheck diskCheck;
     private final Runnable openPeerPort;
 
-    private Follower follower; // None while loading or fenced, like the next three.
+    private Follower follower; // None while loading or fenced, like the next four.
     private Agreement agreement;
     private LaterSnapshot laterSnapshot;
+    private FinalVersionWatch finalVersion;
     private TwinWatch twinWatch; // One for each core, since a replay meets this node's earlier lives again.
     private boolean answersPeers;
     private boolean wantsCore = true;
@@ -314,6 +315,7 @@ public final class Replica implements Duty {
         }
         storage.update(follower, agreement.progress().current(nowNanos));
         lookForTwin();
+        finalVersion.poll(follower);
         decideWhetherLive(nowNanos, warm);
         status.onHeldBack(archiveHoldsCoreBack());
         status.onEcho(agreement.echo().delayNanos(nowNanos));
@@ -427,6 +429,7 @@ public final class Replica implements Duty {
                 roles.stream().map(role -> role.attach(follower.standing())).toList();
         agreement = new Agreement(node, relays, peers, follower, lines);
         laterSnapshot = new LaterSnapshot(loader, output, sequence, nowNanos);
+        finalVersion = new FinalVersionWatch(node);
         twinWatch = new TwinWatch(node.incarnation());
         status.enter(ReplicaState.CATCHING_UP);
         coreThread.follow(follower, lines, snapshotting == null ? null : snapshotting.begin(follower));
@@ -449,6 +452,7 @@ public final class Replica implements Duty {
         follower = null;
         agreement = null;
         laterSnapshot = null;
+        finalVersion = null;
         twinWatch = null;
         storage.forget();
         status.enter(state);

@@ -1,16 +1,16 @@
 package meridian.replica;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.io.IOException;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.AttestationDecoder;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
@@ -30,9 +30,10 @@ final class RejectingVenue implements Duty, LinkHandler {
 
     private static final int ORDERS_PER_BLOCK = 300;
     private static final int MOST_UNATTESTED = 3_000;
-    private static final int ATTESTATION_BYTES = 21;
 
     private final ScratchRelay relay;
+    private final LinkMessages messages = new LinkMessages();
+    private final AttestationDecoder attestation = new AttestationDecoder();
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final BlockBuilder block = new BlockBuilder().begin(1, Block.INITIAL_DIGEST);
@@ -88,11 +89,10 @@ final class RejectingVenue implements Duty, LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-        if (length == ATTESTATION_BYTES) {
-            attested = frame.getLong(offset + 5, LITTLE_ENDIAN);
+        if (messages.read(frame, offset, length) == AttestationDecoder.TEMPLATE_ID) {
+            attested = messages.as(attestation).sequence();
             if (passesAttestations) {
-                relay.attest(
-                        frame.getInt(offset + 1, LITTLE_ENDIAN), attested, frame.getLong(offset + 13, LITTLE_ENDIAN));
+                relay.attest(attestation.witnessId(), attested, attestation.chain());
             }
             link.send(frame, offset, 1); // As a heartbeat.
             link.flush();

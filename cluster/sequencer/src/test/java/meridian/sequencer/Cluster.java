@@ -26,10 +26,10 @@ import meridian.platform.config.FreePorts;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.Feed;
 import meridian.sequencer.rejoin.BootMemory;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
-import meridian.stream.net.Feed;
 import meridian.stream.net.Source;
 import org.apache.ratis.util.FileUtils;
 

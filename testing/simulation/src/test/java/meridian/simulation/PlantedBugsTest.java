@@ -59,7 +59,7 @@ class PlantedBugsTest {
                 "stuck"),
         READERS_KEPT_ACROSS_A_GAP(
                 "frontend/common", "frontend/common/FrontEnd", "if (started) {", "if (false) {", "came in place of"),
-        CHECKSUM_IGNORED("cluster/delivery", "delivery/Frame", "bytes.getInt(0) == checksum()", "true", "is not"),
+        CHECKSUM_IGNORED("cluster/delivery", "delivery/Frame", "bytes.getInt(length) == checksum()", "true", "is not"),
         DESKS_FORGOTTEN_BY_A_NEW_REPLICA(
                 "roles/gateway",
                 "gateway/ResponseRouter",

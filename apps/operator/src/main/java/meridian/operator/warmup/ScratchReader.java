@@ -6,9 +6,9 @@ import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
+import meridian.protocol.links.Feed;
 import meridian.stream.block.Block;
 import meridian.stream.ingress.SequencerClient;
-import meridian.stream.net.Feed;
 import meridian.stream.net.Source;
 
 /** Does to a {@link ScratchGroup} what relays and snapshotters do to the real one: reads the blocks, and releases old ones. */

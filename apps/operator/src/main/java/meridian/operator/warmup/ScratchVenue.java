@@ -15,17 +15,19 @@ import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.IntakeStatusEncoder;
+import meridian.protocol.links.SubmitDecoder;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.soup.OrderEntry;
 import meridian.replica.CoreOutput;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.ingress.Batch;
-import meridian.stream.ingress.IngressFrames;
 import meridian.stream.relay.ScratchRelay;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -48,7 +50,7 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     private final Core core = new Core(CoreOutput.toNobody());
 
     private final BlockBuilder block = new BlockBuilder().begin(1, Block.INITIAL_DIGEST);
-    private final IngressFrames frames = new IngressFrames();
+    private final LinkMessages messages = new LinkMessages();
     private final Map<Link, Long> committedBatches = new HashMap<>();
     private final List<ScratchTrader> traders = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -150,8 +152,11 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
             relay.attest(witnessId, core.sequence(), core.chain());
         }
         committedBatches.forEach((link, batch) -> {
-            frames.sendStatus(link, ONLY_TERM, ONLY_TERM, batch);
-            link.flush();
+            messages.begin(new IntakeStatusEncoder())
+                    .reign(ONLY_TERM)
+                    .term(ONLY_TERM)
+                    .committedBatch(batch);
+            messages.sendAndFlush(link);
         });
     }
 
@@ -161,10 +166,13 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     }
 
     @Override
-    public void onFrame(Link link, DirectBuffer batch, int offset, int length) {
-        if (!Batch.isWellFormed(batch, offset, length)) {
-            return;
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        if (messages.read(frame, offset, length) == SubmitDecoder.TEMPLATE_ID) {
+            onBatch(link, frame, messages.bodyOffset(), messages.bodyBytes());
         }
+    }
+
+    private void onBatch(Link link, DirectBuffer batch, int offset, int length) {
         committedBatches.put(link, Batch.number(batch, offset));
         for (int input = offset + Batch.HEADER_BYTES; input < offset + length; input = Batch.nextInput(batch, input)) {
             if (isAdmitted(batch, input)) {

@@ -18,14 +18,21 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.history.Past;
 import meridian.operator.venue.Passwords;
 import meridian.platform.NodeRole;
+import meridian.platform.net.LinkMessages;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.AnswerDecoder;
+import meridian.protocol.links.AudienceEncoder;
+import meridian.protocol.links.IntakeStatusDecoder;
+import meridian.protocol.links.OpenReignEncoder;
+import meridian.protocol.links.OutputDecoder;
+import meridian.protocol.links.QuestionEncoder;
+import meridian.protocol.links.SubmitEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeActionEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.stream.ingress.Batch;
-import meridian.stream.ingress.IngressFrames;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -39,10 +46,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 abstract class Burglary {
     static final int OPERATOR = Passwords.FIRST_OPERATOR;
-    static final int FRAME_BODY = 32;
-    static final int HELLO = 0;
-    static final int QUESTION = 2;
-    static final int ANSWER = 6;
+    static final int FRAME_BODY = LinkMessages.HEADER_BYTES + AnswerDecoder.BLOCK_LENGTH;
+    static final int OUTPUT_BODY = LinkMessages.HEADER_BYTES + OutputDecoder.BLOCK_LENGTH;
+    static final int CHECKSUM_BYTES = Integer.BYTES;
+    static final int HELLO = AudienceEncoder.TEMPLATE_ID;
+    static final int QUESTION = QuestionEncoder.TEMPLATE_ID;
 
     static KeyedVenue venue;
     static long batches;
@@ -119,15 +127,45 @@ abstract class Burglary {
         inputs.accept(batch);
         try (Thief thief =
                 new Thief(venue.config, keyOf, venue.config("sequencer-1").serviceAddress())) {
-            thief.send(thief.nextFrame(), Long.BYTES);
-            thief.send(batch.bytes(), batch.length());
+            for (DirectBuffer frame : submission(thief.nextFrame(), batch)) {
+                thief.send(frame, frame.capacity());
+            }
             for (DirectBuffer status; (status = thief.nextFrame()) != null; ) {
-                if (IngressFrames.committedBatch(status, 0) == 1) {
+                if (commitsFirstBatch(status)) {
                     return true;
                 }
             }
             return false;
         }
+    }
+
+    /** Opens the reign of this status, and submits the batch. */
+    static List<DirectBuffer> submission(DirectBuffer status, Batch batch) {
+        long reign = read(status).as(new IntakeStatusDecoder()).reign();
+        UnsafeBuffer submit = new UnsafeBuffer(new byte[Batch.IN_FRAME + batch.length()]);
+        new LinkMessages().begin(new SubmitEncoder(), submit, 0);
+        submit.putBytes(Batch.IN_FRAME, batch.bytes(), 0, batch.length());
+        return List.of(linkMessage(new OpenReignEncoder(), open -> open.reign(reign)), submit);
+    }
+
+    static boolean commitsFirstBatch(DirectBuffer status) {
+        return read(status).as(new IntakeStatusDecoder()).committedBatch() == 1;
+    }
+
+    static int templateOf(DirectBuffer frame) {
+        return new LinkMessages().read(frame, 0, frame.capacity());
+    }
+
+    private static LinkMessages read(DirectBuffer frame) {
+        LinkMessages messages = new LinkMessages();
+        messages.read(frame, 0, frame.capacity());
+        return messages;
+    }
+
+    static <E extends MessageEncoderFlyweight> DirectBuffer linkMessage(E encoder, Consumer<E> fields) {
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[LinkMessages.HEADER_BYTES + encoder.sbeBlockLength()]);
+        fields.accept(new LinkMessages().begin(encoder, bytes, 0));
+        return bytes;
     }
 
     static void service(Batch batch, int writerId, DirectBuffer message) {
@@ -168,13 +206,15 @@ abstract class Burglary {
         return thief;
     }
 
-    /** Null if the replica hangs up first. */
+    /** Without its checksum. Null if the replica hangs up first. */
     static DirectBuffer awaitAnswer(Thief thief, long id) {
         DirectBuffer frame;
         do {
             frame = thief.nextFrame();
-        } while (frame != null && (frame.getInt(4) != ANSWER || frame.getLong(8) != id));
-        return frame;
+        } while (frame != null
+                && (templateOf(frame) != AnswerDecoder.TEMPLATE_ID
+                        || read(frame).as(new AnswerDecoder()).questionId() != id));
+        return frame == null ? null : new UnsafeBuffer(frame, 0, frame.capacity() - CHECKSUM_BYTES);
     }
 
     /** As {@code meridian.delivery.Frame} lays it out. */
@@ -188,15 +228,20 @@ abstract class Burglary {
     }
 
     static DirectBuffer frame(int kind, long first, long leastSequence, int topic, DirectBuffer body) {
-        UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME_BODY + body.capacity()]);
-        frame.putInt(4, kind);
-        frame.putLong(8, first);
-        frame.putLong(16, leastSequence);
-        frame.putLong(24, topic);
-        frame.putBytes(FRAME_BODY, body, 0, body.capacity());
+        DirectBuffer head = kind == HELLO
+                ? linkMessage(new AudienceEncoder(), hello -> hello.audience((int) first))
+                : linkMessage(
+                        new QuestionEncoder(),
+                        question -> question.questionId(first)
+                                .leastSequence(leastSequence)
+                                .topic(topic));
+        int length = head.capacity() + body.capacity();
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[length + Integer.BYTES]);
+        frame.putBytes(0, head, 0, head.capacity());
+        frame.putBytes(head.capacity(), body, 0, body.capacity());
         CRC32C crc = new CRC32C();
-        crc.update(frame.byteArray(), 4, frame.capacity() - 4);
-        frame.putInt(0, (int) crc.getValue());
+        crc.update(frame.byteArray(), 0, length);
+        frame.putInt(length, (int) crc.getValue());
         return frame;
     }
 }

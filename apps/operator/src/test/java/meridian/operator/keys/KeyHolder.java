@@ -23,6 +23,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedKeyManager;
 import meridian.platform.Keys;
+import meridian.protocol.links.HelloEncoder;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -48,6 +50,12 @@ final class KeyHolder extends X509ExtendedKeyManager {
 
         void send(DirectBuffer frame) throws IOException {
             send(frame, frame.capacity());
+        }
+
+        /** As a tool does. */
+        void exchangeHellos() throws IOException {
+            send(Burglary.linkMessage(new HelloEncoder(), hello -> hello.newestVersion(KnownVersions.ALL.newest())));
+            next();
         }
 
         DirectBuffer next() throws IOException {

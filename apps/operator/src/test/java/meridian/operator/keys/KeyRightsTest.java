@@ -28,6 +28,12 @@ import meridian.platform.Setting;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.AnswerDecoder;
+import meridian.protocol.links.AttestationEncoder;
+import meridian.protocol.links.Feed;
+import meridian.protocol.links.StreamDataDecoder;
+import meridian.protocol.links.StreamFetchEncoder;
+import meridian.protocol.links.StreamSubscriptionEncoder;
 import meridian.protocol.sbe.DiskReportEncoder;
 import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.GenesisEncoder;
@@ -36,8 +42,6 @@ import meridian.protocol.sbe.NodeActionEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.stream.ingress.Batch;
-import meridian.stream.ingress.IngressFrames;
-import meridian.stream.net.Feed;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -173,9 +177,16 @@ class KeyRightsTest {
         DirectBuffer note = message(new NodeActionEncoder(), any -> {});
 
         stream("sequencer: subscribe to the stream", sequencer.peerAddress(), subscription());
-        stream("sequencer: fetch an old block", sequencer.peerAddress(), frame(6, 9, 1, 1));
+        stream(
+                "sequencer: fetch an old block",
+                sequencer.peerAddress(),
+                Burglary.linkMessage(new StreamFetchEncoder(), fetch -> fetch.sequence(1)));
         stream("relay: subscribe to the stream", relay, subscription());
-        stream("relay: attest as the witness", relay, frame(2, 21, 1, witness.id()), subscription());
+        stream(
+                "relay: attest as the witness",
+                relay,
+                Burglary.linkMessage(new AttestationEncoder(), said -> said.witnessId(witness.id())),
+                subscription());
         ask(
                 "sequencer: greet Raft as the sequencer",
                 sequencer.extraAddress(),
@@ -226,7 +237,7 @@ class KeyRightsTest {
 
     /** It counts if blocks come. */
     private void stream(String name, InetSocketAddress port, DirectBuffer... frames) {
-        talk(name, port, frames, answer -> answer.getByte(0) == 5);
+        talk(name, port, frames, answer -> Burglary.templateOf(answer) == StreamDataDecoder.TEMPLATE_ID);
     }
 
     private void ask(String name, InetSocketAddress port, DirectBuffer... frames) {
@@ -238,13 +249,14 @@ class KeyRightsTest {
             Burglary.frame(Burglary.HELLO, audience, 0, 0, NOTHING),
             Burglary.frame(Burglary.QUESTION, 1, 0, Question.LOGIN, new LoginClaim(UNUSED_SESSION, "").encode())
         };
-        talk(name, port, frames, answer -> answer.getInt(4) == Burglary.ANSWER);
+        talk(name, port, frames, answer -> Burglary.templateOf(answer) == AnswerDecoder.TEMPLATE_ID);
     }
 
     private void talk(String name, InetSocketAddress port, DirectBuffer[] frames, Predicate<DirectBuffer> isAnswer) {
         attempts.put(
                 name,
                 key -> key.holder().call(port, call -> {
+                    call.exchangeHellos();
                     for (DirectBuffer frame : frames) {
                         call.send(frame);
                     }
@@ -266,9 +278,11 @@ class KeyRightsTest {
         batch.begin(asNode << 54 | ++batches, 1);
         inputs.accept(batch, key.id());
         return key.holder().call(node("sequencer-1").serviceAddress(), call -> {
-            call.send(call.next(), Long.BYTES);
-            call.send(batch.bytes(), batch.length());
-            return await(call, status -> IngressFrames.committedBatch(status, 0) == 1);
+            call.exchangeHellos();
+            for (DirectBuffer frame : Burglary.submission(call.next(), batch)) {
+                call.send(frame);
+            }
+            return await(call, Burglary::commitsFirstBatch);
         });
     }
 
@@ -299,9 +313,9 @@ class KeyRightsTest {
     }
 
     private static DirectBuffer subscription() {
-        UnsafeBuffer subscription = frame(1, 14, 5, 1);
-        subscription.putByte(13, (byte) Feed.BLOCKS.ordinal());
-        return subscription;
+        return Burglary.linkMessage(
+                new StreamSubscriptionEncoder(),
+                wanted -> wanted.fromSequence(1).feed(Feed.BLOCKS));
     }
 
     /** A type, and zeros but for one number. */

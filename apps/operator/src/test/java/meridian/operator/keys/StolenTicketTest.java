@@ -29,6 +29,7 @@ import meridian.protocol.Credential;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.AnswerDecoder;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
@@ -175,12 +176,12 @@ class StolenTicketTest extends Burglary {
         }
         boolean live = false;
         DirectBuffer frame;
-        while ((frame = thief.nextFrame()).getInt(4) != ANSWER) {
-            for (int at = FRAME_BODY; at < frame.capacity(); at += 16 + frame.getInt(at)) {
+        while (templateOf(frame = thief.nextFrame()) != AnswerDecoder.TEMPLATE_ID) {
+            for (int at = OUTPUT_BODY; at < frame.capacity() - CHECKSUM_BYTES; at += 16 + frame.getInt(at)) {
                 live |= frame.getInt(at + 4) != Channel.ACCESS_KEY;
             }
         }
-        return List.of(live, frame.capacity() > FRAME_BODY + Long.BYTES);
+        return List.of(live, frame.capacity() - CHECKSUM_BYTES > FRAME_BODY + Long.BYTES);
     }
 
     /** The other links of a key wait in the same line. Only the least time is checked, which a slow machine cannot spoil. */
@@ -226,8 +227,8 @@ class StolenTicketTest extends Burglary {
                     after = venue.as(OPERATOR).request(operator -> operator.blockAccount(BOB, false));
                 }
                 send(thief, QUESTION, 1, after, Question.REPLAY, replay(OPERATOR, 1));
-                for (DirectBuffer frame; (frame = thief.nextFrame()).getInt(4) != ANSWER; ) {
-                    for (int at = FRAME_BODY; at < frame.capacity(); at += 16 + frame.getInt(at)) {
+                for (DirectBuffer frame; templateOf(frame = thief.nextFrame()) != AnswerDecoder.TEMPLATE_ID; ) {
+                    for (int at = OUTPUT_BODY; at < frame.capacity() - CHECKSUM_BYTES; at += 16 + frame.getInt(at)) {
                         assertThat(Envelope.templateId(frame, at + 16)).isEqualTo(LoggedInDecoder.TEMPLATE_ID);
                     }
                 }

@@ -9,13 +9,18 @@ import java.util.Set;
 import java.util.stream.Stream;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ConfigException;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 
 /**
  * Keeps a node away from files that another release wrote with another meaning. Checksums would not: the log of 0.1.0 reads
  * perfectly well, but replaying it under today's rules would give other answers than its clients were given.
  */
 public final class DataFormat {
-    /** Release 0.1.0, which wrote no marker, counts as 1. History in formats 2 to 5 was made under other rules for prices and margin. */
+    /**
+     * That of the first cluster version. Each later one counts one more from when it is final. Release 0.1.0, which wrote no marker,
+     * counts as 1. History in formats 2 to 5 was made under other rules for prices and margin.
+     */
     public static final String CURRENT = "7";
 
     /** Holds the new files of a migration until the last of them is in its place. */
@@ -23,6 +28,7 @@ public final class DataFormat {
 
     private static final String MIGRATABLE = "6";
 
+    private static final int FORMATS_BEFORE_VERSIONS = Integer.parseInt(CURRENT) - ClusterVersions.FIRST;
     private static final String MARKER = "format";
     private static final String SET_ASIDE = "damaged-";
     /** What founding leaves, what a fresh file system holds, and what a crash while marking leaves. */
@@ -47,8 +53,13 @@ public final class DataFormat {
                         directory + " is in data format '" + format + "', of the release before this one."
                                 + " Stop the whole cluster, and carry its data over with 'meridian migrate'");
             }
-            if (!format.equals(CURRENT) && !isDamaged(directory)) {
-                throw refusal(directory, "is in data format '" + format + "', and this release reads only " + CURRENT);
+            int version = isDamaged(directory) ? ClusterVersions.FIRST : versionOf(format);
+            if (version < ClusterVersions.FIRST) {
+                throw refusal(
+                        directory, "is in data format '" + format + "', and this release reads none before " + CURRENT);
+            } else if (version > KnownVersions.ALL.newest()) {
+                throw new ConfigException(directory + " is in data format '" + format
+                        + "': the venue needs cluster version " + version + ", which is final, so run a newer release");
             }
         } else if (Files.isDirectory(directory)) {
             Optional<String> data = anyData(directory);
@@ -64,7 +75,7 @@ public final class DataFormat {
     /** Whether the marker is there but names no format at all, as after a power cut in the middle of a restore. */
     public static boolean isDamaged(Path directory) throws IOException {
         Path marker = directory.resolve(MARKER);
-        return Files.exists(marker) && !read(marker).matches("[1-9][0-9]*");
+        return Files.exists(marker) && !read(marker).matches("[1-9][0-9]{0,8}");
     }
 
     /**
@@ -83,7 +94,7 @@ public final class DataFormat {
         }
         SharedDisk.forceDirectory(aside);
         SharedDisk.forceDirectory(directory);
-        writeMarker(directory);
+        markFinal(directory, ClusterVersions.FIRST);
         return aside;
     }
 
@@ -91,12 +102,28 @@ public final class DataFormat {
     public static void mark(Path directory, DiskRoom room) throws IOException {
         if (!Files.exists(directory.resolve(MARKER))) {
             room.await();
-            writeMarker(directory);
+            markFinal(directory, ClusterVersions.FIRST);
         }
     }
 
-    private static void writeMarker(Path directory) throws IOException {
-        SharedDisk.replace(directory.resolve(MARKER), (CURRENT + "\n").getBytes(StandardCharsets.UTF_8));
+    /** The version that a directory which has passed {@link #check} is marked with. Without a sound marker it is the first. */
+    public static int finalVersion(Path directory) {
+        try {
+            return Math.max(ClusterVersions.FIRST, versionOf(read(directory.resolve(MARKER))));
+        } catch (IOException | NumberFormatException missingOrDamaged) {
+            return ClusterVersions.FIRST;
+        }
+    }
+
+    private static int versionOf(String format) {
+        return Integer.parseInt(format) - FORMATS_BEFORE_VERSIONS;
+    }
+
+    /** From now on no binary without this cluster version starts there. */
+    public static void markFinal(Path directory, int version) throws IOException {
+        SharedDisk.replace(
+                directory.resolve(MARKER),
+                ((version + FORMATS_BEFORE_VERSIONS) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
     private static String read(Path marker) throws IOException {

@@ -20,7 +20,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
     private final Predicate<InetAddress> inCluster;
     private final Set<ServerChannel> listeners = new HashSet<>();
 
-    private SameCluster.Identity identity = SameCluster.Identity.OF_A_TOOL;
+    private PeerHandshake.Identity identity = PeerHandshake.Identity.OF_A_TOOL;
 
     /** For a tool. A node's networks come from {@link meridian.platform.Node#newNetwork}. */
     public NettyNetwork() {
@@ -55,18 +55,18 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
     }
 
     /** To be called before the first link is made. */
-    public NettyNetwork of(SameCluster.Identity cluster) {
+    public NettyNetwork of(PeerHandshake.Identity cluster) {
         identity = cluster;
         return this;
     }
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        return super.connect(address, wire, guarded(wire, handler));
+        return super.connect(address, wire, guarded(wire, true, handler));
     }
 
-    private LinkHandler guarded(Wire wire, LinkHandler handler) {
-        return wire == Wire.PEER ? new SameCluster(identity, handler) : handler;
+    private LinkHandler guarded(Wire wire, boolean dialled, LinkHandler handler) {
+        return wire == Wire.PEER ? new PeerHandshake(identity, dialled, handler) : handler;
     }
 
     @Override
@@ -112,7 +112,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
             PortLimits limits,
             Wire wire,
             LinkHandler handler) {
-        FramedLink link = newLink(wire, guarded(wire, handler), port, from, true);
+        FramedLink link = newLink(wire, guarded(wire, false, handler), port, from, true);
         if (wire == Wire.PEER || tls().isOn()) {
             link.arriveAs(new CountedArrival(limits, limits.arrive(from.getAddress(), link::close)));
         }

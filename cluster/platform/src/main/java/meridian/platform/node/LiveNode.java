@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
@@ -35,7 +34,6 @@ import meridian.platform.memory.SerialHeap;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.platform.net.NodeKeys;
-import meridian.platform.net.SameCluster;
 import meridian.platform.net.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +61,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final ExecutorService background;
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<String> haltReason = new CompletableFuture<>();
-    private final AtomicLong otherClusterDueNanos = new AtomicLong(Clock.SYSTEM.nanoTime());
+    private final NodeIdentity identity;
     private volatile boolean isolated;
     private volatile boolean started;
     private volatile boolean stopping;
@@ -116,6 +114,7 @@ public final class LiveNode implements Node, AutoCloseable {
                 this::newBackgroundThread,
                 new ThreadPoolExecutor.DiscardPolicy());
         diskRoom = new DiskRoom(config.directory(), admin);
+        identity = new NodeIdentity(this);
         describeItself();
         // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
         adminServer = new AdminServer(cluster, config, admin, keys, forwarding::isInCluster);
@@ -233,18 +232,17 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public Network newNetwork() {
-        return new NettyNetwork(tls, this::isolated, forwarding, forwarding::isInCluster)
-                .of(new SameCluster.Identity(cluster.id(), this::onOtherCluster));
+        return new NettyNetwork(tls, this::isolated, forwarding, forwarding::isInCluster).of(identity);
     }
 
-    /** Such a node is dialled again many times a second. */
-    private void onOtherCluster(String detail) {
-        long dueNanos = otherClusterDueNanos.get();
-        long nowNanos = clock().nanoTime();
-        if (nowNanos - dueNanos >= 0
-                && otherClusterDueNanos.compareAndSet(dueNanos, nowNanos + TimeUnit.MINUTES.toNanos(1))) {
-            admin.event("other_cluster", 0, detail);
-        }
+    @Override
+    public int finalVersion() {
+        return identity.finalVersion();
+    }
+
+    @Override
+    public void onVersionFinal(int version) {
+        identity.onVersionFinal(version);
     }
 
     @Override

@@ -149,6 +149,7 @@ public final class Applier implements Duty, Standing {
             input.wrap(bytes, bytes.position(), length);
             inputTerm = entry.position().term();
             Block block = numbering.apply(input);
+            node.onVersionFinal(Entry.version(input));
             followedLeader = followedLeader || inputTerm == raft.term();
             leadNanos = Entry.leadNanos(input);
             stampNanos = Math.max(stampNanos, Entry.timeNanos(input));

@@ -3,6 +3,7 @@ package meridian.sequencer.apply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import meridian.protocol.version.KnownVersions;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.rejoin.Membership;
@@ -12,12 +13,11 @@ import meridian.sequencer.rejoin.Position;
 public record Checkpoint(Position position, Membership membership, NumberingState state) implements RaftMember.Base {
     static final Checkpoint NONE = new Checkpoint(Position.NONE, Membership.UNKNOWN, NumberingState.EMPTY);
 
-    private static final int FORMAT = 4;
-
-    byte[] encode() {
+    /** @param version the final cluster version, which decides the layout */
+    byte[] encode(int version) {
         ByteBuffer out = ByteBuffer.allocate(
                 2 * Integer.BYTES + 2 * Long.BYTES + membership.encodedBytes() + state.encodedBytes());
-        out.putInt(0).putInt(FORMAT);
+        out.putInt(0).putInt(version);
         position.encode(out);
         membership.encode(out);
         state.encode(out);
@@ -29,10 +29,7 @@ public record Checkpoint(Position position, Membership membership, NumberingStat
         if (bytes.length < 2 * Integer.BYTES || in.getInt() != checksum(bytes)) {
             throw new IOException("the checkpoint's checksum is wrong");
         }
-        int format = in.getInt();
-        if (format != FORMAT) {
-            throw new IllegalStateException("this binary cannot read checkpoints of format " + format);
-        }
+        KnownVersions.ALL.require(in.getInt(), "the checkpoint");
         Checkpoint checkpoint = new Checkpoint(Position.decode(in), Membership.decode(in), NumberingState.decode(in));
         if (!checkpoint.state.isIntact()) {
             throw new IOException("the checkpoint's tables do not match their hash");

@@ -15,6 +15,7 @@ import meridian.stream.log.StreamLog;
 public final class CheckpointFile {
     static final String NAME = "checkpoint";
 
+    private final Node node;
     private final Path path;
     private final StreamLog stream;
     private volatile Saved saved = new Saved(Checkpoint.NONE, new byte[0]);
@@ -23,6 +24,7 @@ public final class CheckpointFile {
 
     /** A damaged file counts as none, which has the member rebuilt from its peers. */
     public CheckpointFile(Node node, StreamLog stream) throws IOException {
+        this.node = node;
         this.stream = stream;
         path = node.config().directory().resolve(NAME);
         if (Files.exists(path)) {
@@ -46,7 +48,7 @@ public final class CheckpointFile {
     /** Makes the stream durable first, since the checkpoint is about to stand in for the log that it came from. */
     void save(Checkpoint checkpoint) {
         stream.force();
-        byte[] bytes = checkpoint.encode();
+        byte[] bytes = checkpoint.encode(node.finalVersion());
         try {
             SharedDisk.replace(path, bytes);
         } catch (IOException e) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import meridian.platform.ClusterConfig;
 import meridian.platform.disk.SharedDisk;
+import meridian.protocol.version.ClusterVersions;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.raft.EmptyLog;
 import meridian.sequencer.rejoin.Membership;
@@ -21,7 +22,7 @@ public final class InitialFiles {
     public static NumberingState write(
             Path nodeDirectory, ClusterConfig cluster, List<Integer> voters, NumberingState state) throws IOException {
         Path file = nodeDirectory.resolve(CheckpointFile.NAME);
-        SharedDisk.replace(file, new Checkpoint(START, Membership.of(voters), state).encode());
+        SharedDisk.replace(file, new Checkpoint(START, Membership.of(voters), state).encode(ClusterVersions.FIRST));
         EmptyLog.write(nodeDirectory, cluster, START.term());
         return Checkpoint.decode(Files.readAllBytes(file)).state();
     }

@@ -10,10 +10,10 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
+import meridian.protocol.links.Feed;
 import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.Block;
-import meridian.stream.net.Feed;
 import meridian.stream.net.Source;
 
 /**

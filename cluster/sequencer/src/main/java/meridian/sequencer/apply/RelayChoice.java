@@ -11,9 +11,9 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
+import meridian.protocol.links.Feed;
 import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.Timelines;
-import meridian.stream.net.Feed;
 import meridian.stream.net.Source;
 
 /** The relay whose records are to be put back: that which has the most, if no other disk contradicts it. */

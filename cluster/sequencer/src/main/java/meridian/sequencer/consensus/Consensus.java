@@ -99,7 +99,11 @@ public final class Consensus implements Duty {
         continuity = new Continuity(node.cluster().id(), node.config().directory(), node.background());
         leadership = new Leadership(node, peers, raft, guard, survey, links, continuity, time.venueClock());
         relays = new RelayCheck(node, network, applier);
-        intake = new Intake(leadership, time.venueClock(), node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
+        intake = new Intake(
+                leadership,
+                time.venueClock(),
+                node::finalVersion,
+                node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
     }

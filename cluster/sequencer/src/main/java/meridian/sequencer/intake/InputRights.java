@@ -6,9 +6,14 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.PresentDecoder;
+import meridian.protocol.links.PresentEncoder;
+import meridian.protocol.links.SubmitDecoder;
+import meridian.protocol.links.SubmitEncoder;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DiskReportDecoder;
@@ -38,7 +43,10 @@ public final class InputRights implements LinkHandler {
 
     private final Node node;
     private final LinkHandler intake;
-    private final UnsafeBuffer copy = new UnsafeBuffer(new byte[Batch.MAX_BYTES]);
+    private final LinkMessages messages = new LinkMessages();
+    private final UnsafeBuffer checkedFrame = new UnsafeBuffer(new byte[Batch.IN_FRAME + Batch.MAX_BYTES]);
+    private final UnsafeBuffer copy = new UnsafeBuffer(checkedFrame, Batch.IN_FRAME, Batch.MAX_BYTES);
+    private final SubmitEncoder submit = new SubmitEncoder();
     private final NodeAliveDecoder alive = new NodeAliveDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ProvenLoginDecoder proven = new ProvenLoginDecoder();
@@ -57,21 +65,32 @@ public final class InputRights implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-        if (link.peerId() != Link.UNPROVEN && IngressFrames.isPresent(length)) {
-            // Who reaches a sequencer decides where the lead goes.
-            int roles = node.member(link.peerId()).map(IngressFrames::rolesOf).orElse(0);
-            copy.putInt(0, IngressFrames.roles(frame, offset) & roles);
-            intake.onFrame(link, copy, 0, length);
-            return;
-        }
-        if (link.peerId() == Link.UNPROVEN || !Batch.isWellFormed(frame, offset, length)) {
+        int template = messages.read(frame, offset, length);
+        boolean proven = link.peerId() != Link.UNPROVEN;
+        if (proven && template == PresentDecoder.TEMPLATE_ID) {
+            onPresent(link, messages.as(new PresentDecoder()).roles());
+        } else if (proven
+                && template == SubmitDecoder.TEMPLATE_ID
+                && Batch.isWellFormed(frame, messages.bodyOffset(), messages.bodyBytes())) {
+            onBatch(link, frame, messages.bodyOffset(), messages.bodyBytes());
+        } else {
             intake.onFrame(link, frame, offset, length);
-            return;
         }
+    }
+
+    /** Who reaches a sequencer decides where the lead goes. */
+    private void onPresent(Link link, int claimedRoles) {
+        int roles = node.member(link.peerId()).map(IngressFrames::rolesOf).orElse(0);
+        messages.begin(new PresentEncoder(), checkedFrame, 0).roles(claimedRoles & roles);
+        intake.onFrame(link, checkedFrame, 0, LinkMessages.HEADER_BYTES + PresentEncoder.BLOCK_LENGTH);
+    }
+
+    private void onBatch(Link link, DirectBuffer frame, int offset, int length) {
         copy.putBytes(0, frame, offset, length);
         Optional<NodeConfig> writer = node.member(link.peerId());
         if (writer.isPresent() && mayWrite(writer.get(), length)) {
-            intake.onFrame(link, copy, 0, length);
+            messages.begin(submit, checkedFrame, 0);
+            intake.onFrame(link, checkedFrame, 0, Batch.IN_FRAME + length);
         } else {
             report("node " + link.peerId() + " sent input that it has no right to");
             link.close();

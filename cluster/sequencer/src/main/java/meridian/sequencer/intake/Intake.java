@@ -3,9 +3,16 @@ package meridian.sequencer.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.IntakeStatusEncoder;
+import meridian.protocol.links.OpenReignDecoder;
+import meridian.protocol.links.PresentDecoder;
+import meridian.protocol.links.StrandedDecoder;
+import meridian.protocol.links.SubmitDecoder;
 import meridian.sequencer.numbering.Entry;
 import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.IngressFrames;
@@ -33,8 +40,11 @@ public final class Intake implements LinkHandler {
 
     private final ReplicatedLog log;
     private final VenueClock venueClock;
+    private final IntSupplier finalVersion;
     private final long intervalNanos;
-    private final IngressFrames frames = new IngressFrames();
+    private final LinkMessages messages = new LinkMessages();
+    private final IntakeStatusEncoder status = new IntakeStatusEncoder();
+    private final PresentDecoder present = new PresentDecoder();
     private final List<Submitter> submitters = new ArrayList<>();
     private final ArrayDeque<Link> paused = new ArrayDeque<>();
     private final LongArrayQueue indicesInFlight = new LongArrayQueue();
@@ -54,7 +64,8 @@ public final class Intake implements LinkHandler {
     /**
      * @param intervalNanos the least time from one entry to the next, unless that is full
      */
-    public Intake(ReplicatedLog log, VenueClock venueClock, long intervalNanos) {
+    public Intake(ReplicatedLog log, VenueClock venueClock, IntSupplier finalVersion, long intervalNanos) {
+        this.finalVersion = finalVersion;
         this.intervalNanos = intervalNanos;
         this.log = log;
         this.venueClock = venueClock;
@@ -155,7 +166,7 @@ public final class Intake implements LinkHandler {
     }
 
     private void appendNext(boolean tick, long nowNanos) {
-        Entry.putHeader(next, tick, venueClock.timeNanos(nowNanos), venueClock.leadNanos());
+        Entry.putHeader(next, finalVersion.getAsInt(), tick, venueClock.timeNanos(nowNanos), venueClock.leadNanos());
         Entry.seal(next, nextBytes);
         byte[] entry = new byte[nextBytes];
         next.getBytes(0, entry);
@@ -170,7 +181,11 @@ public final class Intake implements LinkHandler {
     /** No batch has been gathered yet, since the reign began in this very call of {@link #propose}. */
     private void beginTimeline(long nowNanos) {
         if (append(
-                Entry.beginning(log.timelineToBegin(), venueClock.timeNanos(nowNanos), venueClock.leadNanos()),
+                Entry.beginning(
+                        finalVersion.getAsInt(),
+                        log.timelineToBegin(),
+                        venueClock.timeNanos(nowNanos),
+                        venueClock.leadNanos()),
                 nowNanos)) {
             termOfNewestTimeline = term;
         }
@@ -216,8 +231,8 @@ public final class Intake implements LinkHandler {
     private void sendStatus(Submitter submitter, long nowNanos) {
         // One that has stopped reading will be told again.
         if (submitter.link().queuedBytes() == 0) {
-            frames.sendStatus(submitter.link(), reign, term, submitter.report(nowNanos));
-            submitter.link().flush();
+            messages.begin(status).reign(reign).term(term).committedBatch(submitter.report(nowNanos));
+            messages.sendAndFlush(submitter.link());
         }
     }
 
@@ -237,20 +252,29 @@ public final class Intake implements LinkHandler {
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Submitter submitter = (Submitter) link.attachment();
         submitter.onHeard(cycleNanos);
-        if (IngressFrames.isPresent(length)) {
-            submitter.onPresent(IngressFrames.roles(frame, offset));
-        } else if (IngressFrames.isOpen(length) && IngressFrames.reign(frame, offset) == IngressFrames.NO_REIGN) {
-            submitter.onStranded(cycleNanos);
-        } else if (IngressFrames.isOpen(length)) {
-            boolean current = IngressFrames.reign(frame, offset) == reign;
-            submitter.reset(current, indicesInFlight.size());
-        } else if (submitter.isOpen()) {
-            if (Batch.isWellFormed(frame, offset, length)
-                    && submitter.takes(Batch.submitter(frame, offset), Batch.number(frame, offset))) {
-                gather(link, frame, offset, length);
-            } else {
-                link.close();
+        switch (messages.read(frame, offset, length)) {
+            case SubmitDecoder.TEMPLATE_ID -> onBatch(submitter, frame, messages.bodyOffset(), messages.bodyBytes());
+            case PresentDecoder.TEMPLATE_ID ->
+                submitter.onPresent(messages.as(present).roles());
+            case StrandedDecoder.TEMPLATE_ID -> submitter.onStranded(cycleNanos);
+            case OpenReignDecoder.TEMPLATE_ID -> {
+                long opened = messages.as(new OpenReignDecoder()).reign();
+                submitter.reset(opened == reign && reign != IngressFrames.NO_REIGN, indicesInFlight.size());
             }
+            case LinkMessages.MALFORMED -> link.close();
+            default -> {}
+        }
+    }
+
+    private void onBatch(Submitter submitter, DirectBuffer frame, int offset, int length) {
+        if (!submitter.isOpen()) {
+            return;
+        }
+        if (Batch.isWellFormed(frame, offset, length)
+                && submitter.takes(Batch.submitter(frame, offset), Batch.number(frame, offset))) {
+            gather(submitter.link(), frame, offset, length);
+        } else {
+            submitter.link().close();
         }
     }
 

@@ -9,17 +9,17 @@ import org.agrona.concurrent.UnsafeBuffer;
  * What the leader puts in one Raft entry.
  *
  * <pre>
- * u8 format, u8 tick (0 or 1), i64 the leader's venue time, i64 its lead over the clocks,
+ * u8 version, u8 tick (0 or 1), i64 the leader's venue time, i64 its lead over the clocks,
  * i32 how many bits of the batches are 0, batches
  * </pre>
  *
+ * The version is the cluster version that the leader knew to be final. It decides the layout, and how the entry is numbered.
  * An entry that begins a timeline has 2 in place of the tick, and a {@link TimelineStart} in place of the batches.
  */
 public final class Entry {
     public static final int HEADER_BYTES = 22;
     public static final int MAX_BYTES = Miniature.size(1 << 20, 4 << 10);
 
-    private static final byte FORMAT = 4;
     private static final byte BEGINS_TIMELINE = 2;
     private static final int TICK = 1;
     private static final int TIME = 2;
@@ -28,16 +28,16 @@ public final class Entry {
 
     private Entry() {}
 
-    public static void putHeader(MutableDirectBuffer entry, boolean tick, long timeNanos, long leadNanos) {
-        entry.putByte(0, FORMAT);
+    public static void putHeader(MutableDirectBuffer entry, int version, boolean tick, long timeNanos, long leadNanos) {
+        entry.putByte(0, (byte) version);
         entry.putByte(TICK, (byte) (tick ? 1 : 0));
         entry.putLong(TIME, timeNanos);
         entry.putLong(LEAD, leadNanos);
     }
 
-    public static byte[] beginning(TimelineStart start, long timeNanos, long leadNanos) {
+    public static byte[] beginning(int version, TimelineStart start, long timeNanos, long leadNanos) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[HEADER_BYTES + TimelineStart.BYTES]);
-        putHeader(entry, false, timeNanos, leadNanos);
+        putHeader(entry, version, false, timeNanos, leadNanos);
         entry.putByte(TICK, BEGINS_TIMELINE);
         start.encode(entry, HEADER_BYTES);
         seal(entry, entry.capacity());
@@ -69,10 +69,8 @@ public final class Entry {
         return count;
     }
 
-    static void requireKnownFormat(DirectBuffer entry) {
-        if (entry.getByte(0) != FORMAT) {
-            throw new IllegalStateException("this binary cannot read entries of format " + entry.getByte(0));
-        }
+    public static int version(DirectBuffer entry) {
+        return Byte.toUnsignedInt(entry.getByte(0));
     }
 
     static boolean beginsTimeline(DirectBuffer entry) {

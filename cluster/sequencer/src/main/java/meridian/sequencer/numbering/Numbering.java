@@ -7,6 +7,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.TimelineStartedDecoder;
+import meridian.protocol.version.KnownVersions;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.block.RecordCursor;
@@ -62,7 +63,7 @@ public final class Numbering {
 
     /** Returns the entry's block, valid until the next call, or null if nothing in it earned a number. */
     public Block apply(DirectBuffer entry) {
-        Entry.requireKnownFormat(entry);
+        KnownVersions.ALL.require(Entry.version(entry), "an entry of the log");
         timeNanos = Math.max(timeNanos, Entry.timeNanos(entry));
         leadNanos = Entry.leadNanos(entry);
         block.begin(sequence + 1, digest);

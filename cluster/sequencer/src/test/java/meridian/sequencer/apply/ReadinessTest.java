@@ -13,6 +13,7 @@ import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
+import meridian.protocol.version.ClusterVersions;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.peer.Peers;
@@ -202,7 +203,7 @@ class ReadinessTest implements CommittedLog {
     @Override
     public Committed committed(long index) {
         byte[] tick = new byte[Entry.HEADER_BYTES];
-        Entry.putHeader(new UnsafeBuffer(tick), true, index, 0);
+        Entry.putHeader(new UnsafeBuffer(tick), ClusterVersions.FIRST, true, index, 0);
         return index > committedIndex ? null : new Committed(entries.get((int) index), ByteBuffer.wrap(tick), null);
     }
 

@@ -12,10 +12,14 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.IntakeStatusDecoder;
+import meridian.protocol.links.OpenReignEncoder;
+import meridian.protocol.version.ClusterVersions;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
@@ -24,7 +28,6 @@ import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.Ingress;
-import meridian.stream.ingress.IngressFrames;
 import meridian.stream.ingress.SequencerClient;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -46,7 +49,7 @@ class IntakeTest implements ReplicatedLog {
     private final long[] offered = new long[CLIENTS];
     private final long[] numbered = new long[CLIENTS];
     private final Numbering numbering = new Numbering(NumberingState.EMPTY);
-    private final Intake intake = new Intake(this, new VenueClock(0), INTERVAL_NANOS);
+    private final Intake intake = new Intake(this, new VenueClock(0), () -> ClusterVersions.FIRST, INTERVAL_NANOS);
 
     private LiveNode node;
     private Network network;
@@ -107,10 +110,14 @@ class IntakeTest implements ReplicatedLog {
             public void onFrame(Link link, DirectBuffer status, int offset, int length) {
                 Batch batch = new Batch();
                 for (long name = 1; name <= 100; name++) {
-                    new IngressFrames().sendOpen(link, IngressFrames.reign(status, offset));
+                    LinkMessages messages = new LinkMessages();
+                    messages.read(status, offset, length);
+                    messages.begin(new OpenReignEncoder())
+                            .reign(messages.as(new IntakeStatusDecoder()).reign());
+                    messages.send(link);
                     batch.begin(name, 1);
                     batch.add(RecordKind.LOGOUT, 7, 0, 0, status, 0, 0);
-                    link.send(batch.bytes(), 0, batch.length());
+                    batch.sendOn(link);
                 }
                 link.flush();
             }

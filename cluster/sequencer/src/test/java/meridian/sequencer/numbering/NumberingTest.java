@@ -16,6 +16,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.protocol.sbe.TimelineStartedDecoder;
+import meridian.protocol.version.ClusterVersions;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.ingress.Batch;
@@ -198,8 +199,8 @@ class NumberingTest {
     }
 
     private String begin(long timelineId, boolean recordsGivenUp) {
-        block = numbering.apply(
-                new UnsafeBuffer(Entry.beginning(new TimelineStart(timelineId, 99, recordsGivenUp), 0, 0)));
+        block = numbering.apply(new UnsafeBuffer(
+                Entry.beginning(ClusterVersions.FIRST, new TimelineStart(timelineId, 99, recordsGivenUp), 0, 0)));
         assertThat(block.count()).isOne();
         assertThat(block.timelineId()).isEqualTo(timelineId);
         var started = new TimelineStartedDecoder()
@@ -237,7 +238,7 @@ class NumberingTest {
 
     private List<String> apply(boolean tick, long timeNanos, Batch... contents) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[4096]);
-        Entry.putHeader(entry, tick, timeNanos, 0);
+        Entry.putHeader(entry, ClusterVersions.FIRST, tick, timeNanos, 0);
         int length = Entry.HEADER_BYTES;
         for (Batch batch : contents) {
             entry.putBytes(length, batch.bytes(), 0, batch.length());

@@ -1,7 +1,10 @@
 package meridian.stream.ingress;
 
 import meridian.platform.Miniature;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.SubmitEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -38,8 +41,16 @@ public final class Batch {
     private static final int INPUT_EPOCH = 7;
     private static final int INPUT_ORDER_ID = 11;
 
-    private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[MAX_BYTES]);
+    /** Where a batch begins in the frame that this binary sends it in. */
+    public static final int IN_FRAME = LinkMessages.HEADER_BYTES + SubmitEncoder.BLOCK_LENGTH;
+
+    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[IN_FRAME + MAX_BYTES]);
+    private final UnsafeBuffer bytes = new UnsafeBuffer(frame, IN_FRAME, MAX_BYTES);
     private int length;
+
+    public Batch() {
+        new LinkMessages().begin(new SubmitEncoder(), frame, 0);
+    }
 
     public void begin(long submitter, long number) {
         bytes.putLong(SUBMITTER, submitter);
@@ -71,6 +82,10 @@ public final class Batch {
 
     public void releaseHistoryBefore(long sequence) {
         bytes.putLong(RELEASE_BEFORE, Math.max(sequence, releaseBefore(bytes, 0)));
+    }
+
+    public void sendOn(Link link) {
+        link.send(frame, 0, IN_FRAME + length);
     }
 
     public DirectBuffer bytes() {

@@ -66,7 +66,7 @@ final class Outbox {
             if (batch == filling) {
                 stopFilling();
             }
-            link.send(batch.bytes(), 0, batch.length());
+            batch.sendOn(link);
             sent.add(batch);
             sentBytes += batch.length();
             count++;

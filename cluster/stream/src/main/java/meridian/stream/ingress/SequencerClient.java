@@ -9,9 +9,14 @@ import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.IntakeStatusDecoder;
+import meridian.protocol.links.OpenReignEncoder;
+import meridian.protocol.links.PresentEncoder;
+import meridian.protocol.links.StrandedEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -46,7 +51,9 @@ public final class SequencerClient implements Ingress {
     private final int roles;
     private final Outbox outbox;
     private final Connection[] connections;
-    private final IngressFrames frames = new IngressFrames();
+    private final LinkMessages messages = new LinkMessages();
+    private final IntakeStatusDecoder status = new IntakeStatusDecoder();
+    private final PresentEncoder present = new PresentEncoder();
 
     private Connection leader;
     private long leaderTerm;
@@ -182,8 +189,8 @@ public final class SequencerClient implements Ingress {
             // Comparing the two silences leaves out any time for which this thread was not listening.
             if (connection.follows
                     && connection.heardNanos - leaderHeardNanos > STRANDED_NANOS - IngressFrames.STATUS_PERIOD_NANOS) {
-                frames.sendStranded(connection.link);
-                connection.link.flush();
+                messages.begin(new StrandedEncoder());
+                messages.sendAndFlush(connection.link);
             }
         }
     }
@@ -233,7 +240,8 @@ public final class SequencerClient implements Ingress {
         leaderReign = reign;
         leaderTerm = term;
         progressNanos = newLeader.heardNanos;
-        frames.sendOpen(newLeader.link, reign);
+        messages.begin(new OpenReignEncoder()).reign(reign);
+        messages.send(newLeader.link);
         outbox.rewind();
     }
 
@@ -285,14 +293,12 @@ public final class SequencerClient implements Ingress {
         @Override
         public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
             heardNanos = clock.nanoTime();
-            if (IngressFrames.isStatus(length)) {
+            int template = messages.read(frame, offset, length);
+            if (template == IntakeStatusDecoder.TEMPLATE_ID) {
                 sayPresent(from);
-                onStatus(
-                        this,
-                        IngressFrames.reign(frame, offset),
-                        IngressFrames.term(frame, offset),
-                        IngressFrames.committedBatch(frame, offset));
-            } else {
+                messages.as(status);
+                onStatus(this, status.reign(), status.term(), status.committedBatch());
+            } else if (template == LinkMessages.MALFORMED) {
                 hangUp(heardNanos);
             }
         }
@@ -300,8 +306,8 @@ public final class SequencerClient implements Ingress {
         private void sayPresent(Link on) {
             if (heardNanos - answeredNanos >= IngressFrames.STATUS_PERIOD_NANOS * 3 / 4) {
                 answeredNanos = heardNanos;
-                frames.sendPresent(on, roles);
-                on.flush();
+                messages.begin(present).roles(roles);
+                messages.sendAndFlush(on);
             }
         }
 

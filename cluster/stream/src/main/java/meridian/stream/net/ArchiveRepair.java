@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.disk.ScrubBudget;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
+import meridian.protocol.links.StreamDataDecoder;
+import meridian.protocol.links.StreamFetchEncoder;
 import meridian.stream.log.ArchiveRebuild;
 import meridian.stream.log.StreamLog;
 import org.agrona.CloseHelper;
@@ -26,7 +29,7 @@ final class ArchiveRepair implements AutoCloseable {
     private final Path directory;
     private final ScrubBudget budget;
     private final List<InetSocketAddress> peers;
-    private final Frames frames = new Frames();
+    private final LinkMessages messages = new LinkMessages();
     private Peer peer;
     private int turn;
     private int failedInARow;
@@ -145,7 +148,8 @@ final class ArchiveRepair implements AutoCloseable {
                 asked = budget.hasAny(nowNanos);
                 waitingSinceNanos = nowNanos;
                 if (asked) {
-                    frames.fetch(link(), rebuild.nextSequence());
+                    messages.begin(new StreamFetchEncoder()).sequence(rebuild.nextSequence());
+                    messages.sendAndFlush(link());
                 }
             } else {
                 peerFailed = nowNanos - waitingSinceNanos > PATIENCE_NANOS;
@@ -157,9 +161,9 @@ final class ArchiveRepair implements AutoCloseable {
 
         @Override
         protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
-            if (asked && Frames.typeOf(frame, offset, length) == Frames.DATA) {
-                answer = new byte[length - Frames.DATA_HEADER_BYTES];
-                frame.getBytes(offset + Frames.DATA_HEADER_BYTES, answer);
+            if (asked && messages.read(frame, offset, length) == StreamDataDecoder.TEMPLATE_ID) {
+                answer = new byte[messages.bodyBytes()];
+                frame.getBytes(messages.bodyOffset(), answer);
             }
         }
 

@@ -1,18 +1,21 @@
 package meridian.stream.net;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import meridian.platform.Miniature;
 import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.Feed;
+import meridian.protocol.links.StreamDataEncoder;
 import meridian.stream.block.Block;
 import org.agrona.ExpandableArrayBuffer;
 
-/** A {@link Frames#DATA} frame being filled. */
+/** A {@code StreamData} frame being filled. */
 final class DataFrame {
     /** Small enough that copying one does not show in the latency of live blocks. */
     private static final int FULL_BYTES = Miniature.size(256 << 10, 2 << 10);
 
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final LinkMessages messages = new LinkMessages();
+    private final StreamDataEncoder data = new StreamDataEncoder();
     private Feed feed;
     private int subscription;
     private int length;
@@ -23,9 +26,8 @@ final class DataFrame {
         subscription = newSubscription;
         feed = newFeed;
         nextSequence = fromSequence;
-        buffer.putByte(0, Frames.DATA);
-        buffer.putInt(1, subscription, LITTLE_ENDIAN);
-        length = Frames.DATA_HEADER_BYTES;
+        messages.begin(data, buffer, 0).subscription(subscription);
+        length = data.limit();
         coveredBytes = 0;
     }
 

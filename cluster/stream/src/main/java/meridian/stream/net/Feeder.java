@@ -7,6 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import meridian.platform.Clock;
 import meridian.platform.net.Network;
+import meridian.protocol.links.Confirmation;
+import meridian.protocol.links.Feed;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 

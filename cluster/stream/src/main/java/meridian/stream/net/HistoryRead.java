@@ -2,6 +2,7 @@ package meridian.stream.net;
 
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import meridian.protocol.links.Feed;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 

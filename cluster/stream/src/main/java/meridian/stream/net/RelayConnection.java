@@ -2,12 +2,16 @@ package meridian.stream.net;
 
 import java.net.InetSocketAddress;
 import meridian.platform.Node;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
+import meridian.protocol.links.AttestationEncoder;
+import meridian.protocol.links.StreamDamageEncoder;
 import org.agrona.DirectBuffer;
 
 /** What a replica has to tell a relay. Only the newest attestation matters, so none is ever queued. */
 public final class RelayConnection extends Connection {
-    private final Frames frames = new Frames();
+    private final LinkMessages messages = new LinkMessages();
+    private final AttestationEncoder attestation = new AttestationEncoder();
     private final int nodeId;
     private long attestedSequence;
     private long attestedChain;
@@ -45,10 +49,15 @@ public final class RelayConnection extends Connection {
         }
         if (attestationUnsent) {
             attestationUnsent = false;
-            frames.attest(link(), nodeId, attestedSequence, attestedChain);
+            messages.begin(attestation)
+                    .witnessId(nodeId)
+                    .sequence(attestedSequence)
+                    .chain(attestedChain);
+            messages.sendAndFlush(link());
         }
         if (damagedSequence != 0) {
-            frames.damage(link(), damagedSequence);
+            messages.begin(new StreamDamageEncoder()).sequence(damagedSequence);
+            messages.sendAndFlush(link());
             damagedSequence = 0;
         }
     }

@@ -9,7 +9,14 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
 import meridian.platform.Miniature;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
+import meridian.protocol.links.Confirmation;
+import meridian.protocol.links.Feed;
+import meridian.protocol.links.StreamDataDecoder;
+import meridian.protocol.links.StreamStatusDecoder;
+import meridian.protocol.links.StreamSubscriptionEncoder;
+import meridian.protocol.links.StreamTimelinesDecoder;
 import meridian.stream.block.Block;
 import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.Timelines;
@@ -24,7 +31,9 @@ public final class Source extends Connection {
     private static final long ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RESUBSCRIBE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Frames frames = new Frames();
+    private final LinkMessages messages = new LinkMessages();
+    private final StreamStatusDecoder status = new StreamStatusDecoder();
+    private final StreamDataDecoder data = new StreamDataDecoder();
     private final Block block = new Block();
     private byte[] queue = new byte[PAUSE_BYTES / 32];
     private int queueStart;
@@ -43,7 +52,8 @@ public final class Source extends Connection {
     private long retainFrom;
     private long appliedIndex;
     private int[] voters = {};
-    private int flags;
+    private boolean leads;
+    private Confirmation confirmation = Confirmation.NONE;
     private Timelines timelines = Timelines.NONE;
     private boolean abreast;
     private long wantedAtLastStatus;
@@ -141,11 +151,11 @@ public final class Source extends Connection {
     }
 
     public boolean leads() {
-        return (flags & Frames.LEADS) != 0;
+        return leads;
     }
 
     public Confirmation confirmation() {
-        return known ? Confirmation.of(flags >> Frames.CONFIRMATION_SHIFT) : Confirmation.NONE;
+        return known ? confirmation : Confirmation.NONE;
     }
 
     /** Whether it is a relay whose timelines the sequencers have confirmed since its start. */
@@ -170,14 +180,16 @@ public final class Source extends Connection {
 
     @Override
     protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
-        byte type = Frames.typeOf(frame, offset, length);
-        if (type == Frames.STATUS) {
-            onStatus(frame, offset, length);
-        } else if (type == Frames.TIMELINES) {
-            onTimelines(frame, offset + 1, length - 1);
-        } else if (type == Frames.DATA && frame.getInt(offset + 1, LITTLE_ENDIAN) == subscription) {
+        int template = messages.read(frame, offset, length);
+        if (template == StreamStatusDecoder.TEMPLATE_ID) {
+            onStatus(messages.as(status));
+            readVoters(frame, messages.bodyOffset(), messages.bodyBytes() / Integer.BYTES);
+        } else if (template == StreamTimelinesDecoder.TEMPLATE_ID) {
+            onTimelines(frame, messages.bodyOffset(), messages.bodyBytes());
+        } else if (template == StreamDataDecoder.TEMPLATE_ID
+                && messages.as(data).subscription() == subscription) {
             owingSinceNanos = nowNanos;
-            onData(frame, offset + Frames.DATA_HEADER_BYTES, length - Frames.DATA_HEADER_BYTES);
+            onData(frame, messages.bodyOffset(), messages.bodyBytes());
         }
     }
 
@@ -194,18 +206,25 @@ public final class Source extends Connection {
         owingSinceNanos = nowNanos;
         if (isOpen()) {
             pause(false);
-            frames.subscribe(link(), ++subscription, wantedSequence, feed);
+            messages.begin(new StreamSubscriptionEncoder())
+                    .subscription(++subscription)
+                    .fromSequence(wantedSequence)
+                    .feed(feed);
+            messages.sendAndFlush(link());
         }
     }
 
-    private void onStatus(DirectBuffer frame, int offset, int length) {
+    private void onStatus(StreamStatusDecoder said) {
         known = true;
-        oldestSequence = frame.getLong(offset + 1, LITTLE_ENDIAN);
-        lastSequence = frame.getLong(offset + 9, LITTLE_ENDIAN);
-        retainFrom = frame.getLong(offset + 17, LITTLE_ENDIAN);
-        flags = frame.getByte(offset + 25);
-        appliedIndex = frame.getLong(offset + 26, LITTLE_ENDIAN);
-        readVoters(frame, offset + Frames.STATUS_HEADER_BYTES, (length - Frames.STATUS_HEADER_BYTES) / Integer.BYTES);
+        oldestSequence = said.oldestSequence();
+        lastSequence = said.lastSequence();
+        retainFrom = said.retainFrom();
+        appliedIndex = said.appliedIndex();
+        leads = said.leads() != 0;
+        confirmation = switch (said.confirmation()) {
+            case EARLIER, CURRENT -> said.confirmation();
+            default -> Confirmation.NONE;
+        };
         abreast = lastSequence >= wantedAtLastStatus - 1;
         wantedAtLastStatus = wantedSequence;
     }

@@ -1,6 +1,7 @@
 package meridian.stream.net;
 
 import java.util.List;
+import meridian.protocol.links.Confirmation;
 import meridian.stream.block.Timelines;
 
 /** What a server's word is worth. Asked on the server's thread. */

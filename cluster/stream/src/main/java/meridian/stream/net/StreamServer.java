@@ -1,7 +1,5 @@
 package meridian.stream.net;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +9,13 @@ import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.links.AttestationDecoder;
+import meridian.protocol.links.StreamDamageDecoder;
+import meridian.protocol.links.StreamFetchDecoder;
+import meridian.protocol.links.StreamSubscriptionDecoder;
 import meridian.stream.StreamTail.AttestationHandler;
 import meridian.stream.block.Block;
 import meridian.stream.log.StreamLog;
@@ -26,7 +29,6 @@ import org.agrona.DirectBuffer;
 public final class StreamServer implements Duty {
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long PACING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-    private static final Feed[] FEEDS = Feed.values();
 
     private final Node node;
     private final Network network;
@@ -39,7 +41,8 @@ public final class StreamServer implements Duty {
     private final long historyBytesPerSecond;
     private final AutoCloseable listener;
     private final List<Subscriber> subscribers = new ArrayList<>();
-    private final Frames frames = new Frames();
+    private final LinkMessages messages = new LinkMessages();
+    private final AttestationDecoder attestation = new AttestationDecoder();
     private final DataFrame frame = new DataFrame();
     private final Block block = new Block();
     private boolean pacing;
@@ -95,7 +98,7 @@ public final class StreamServer implements Duty {
             Subscriber subscriber = subscribers.get(i);
             work += subscriber.sendData(nowNanos, frame, block, pace);
             subscriber.sendFetched();
-            subscriber.sendStatus(nowNanos, frames, standing);
+            subscriber.sendStatus(nowNanos, messages, standing);
             pacing |= subscriber.inHistory();
         }
         log.upkeep(nowNanos);
@@ -137,17 +140,20 @@ public final class StreamServer implements Duty {
             link.attach(subscriber);
             subscribers.add(subscriber);
             // Before any block, or a relay would count that block's vote by what this node said before it restarted.
-            subscriber.sendStatus(node.clock().nanoTime(), frames, standing);
+            subscriber.sendStatus(node.clock().nanoTime(), messages, standing);
         }
 
         @Override
         public void onFrame(Link link, DirectBuffer in, int offset, int length) {
-            switch (Frames.typeOf(in, offset, length)) {
-                case Frames.SUBSCRIBE -> onSubscribe(link, in, offset);
-                case Frames.ATTEST -> onAttestation(link, in, offset);
-                case Frames.DAMAGE -> repair.suspect(in.getLong(offset + 1, LITTLE_ENDIAN));
-                case Frames.FETCH ->
-                    ((Subscriber) link.attachment()).fetch(in.getLong(offset + 1, LITTLE_ENDIAN), this::readOf);
+            switch (messages.read(in, offset, length)) {
+                case StreamSubscriptionDecoder.TEMPLATE_ID ->
+                    onSubscribe(link, messages.as(new StreamSubscriptionDecoder()));
+                case AttestationDecoder.TEMPLATE_ID -> onAttestation(link, messages.as(attestation));
+                case StreamDamageDecoder.TEMPLATE_ID ->
+                    repair.suspect(messages.as(new StreamDamageDecoder()).sequence());
+                case StreamFetchDecoder.TEMPLATE_ID ->
+                    ((Subscriber) link.attachment())
+                            .fetch(messages.as(new StreamFetchDecoder()).sequence(), this::readOf);
                 default -> {}
             }
         }
@@ -156,25 +162,21 @@ public final class StreamServer implements Duty {
             return new HistoryRead(directory, node.background(), network::wakeUp);
         }
 
-        private void onAttestation(Link link, DirectBuffer in, int offset) {
-            int witnessId = in.getInt(offset + 1, LITTLE_ENDIAN);
-            if (link.maySpeakFor(witnessId)) {
-                attestations.onAttestation(
-                        witnessId, in.getLong(offset + 5, LITTLE_ENDIAN), in.getLong(offset + 13, LITTLE_ENDIAN));
+        private void onAttestation(Link link, AttestationDecoder said) {
+            if (link.maySpeakFor(said.witnessId())) {
+                attestations.onAttestation(said.witnessId(), said.sequence(), said.chain());
             } else {
                 link.close();
             }
         }
 
-        private void onSubscribe(Link link, DirectBuffer in, int offset) {
-            int feed = Byte.toUnsignedInt(in.getByte(offset + 13));
-            if (feed >= FEEDS.length) {
-                link.close();
-                return;
+        private void onSubscribe(Link link, StreamSubscriptionDecoder wanted) {
+            switch (wanted.feed()) {
+                case STATUS, HEADERS, BLOCKS ->
+                    ((Subscriber) link.attachment())
+                            .subscribe(wanted.subscription(), wanted.fromSequence(), wanted.feed());
+                default -> link.close();
             }
-            ((Subscriber) link.attachment())
-                    .subscribe(
-                            in.getInt(offset + 1, LITTLE_ENDIAN), in.getLong(offset + 5, LITTLE_ENDIAN), FEEDS[feed]);
         }
 
         @Override

@@ -1,13 +1,20 @@
 package meridian.stream.net;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.Feed;
+import meridian.protocol.links.StreamStatusEncoder;
+import meridian.protocol.links.StreamTimelinesEncoder;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
+import org.agrona.ExpandableArrayBuffer;
 
 /** One client of a {@link StreamServer}. It is only a position in the log, so a slow one holds nothing back. */
 final class Subscriber {
@@ -19,6 +26,8 @@ final class Subscriber {
     private final StreamLog log;
     private final HistoryRead history;
     private final LongConsumer onUnreadable;
+    private final StreamStatusEncoder status = new StreamStatusEncoder();
+    private final ExpandableArrayBuffer statusFrame = new ExpandableArrayBuffer();
     private HistoryRead fetching;
     private Path fetchingFrom;
     private Feed feed;
@@ -82,17 +91,38 @@ final class Subscriber {
         return inHistory;
     }
 
-    void sendStatus(long nowNanos, Frames frames, Standing standing) {
+    void sendStatus(long nowNanos, LinkMessages messages, Standing standing) {
         Timelines timelines = standing.timelines();
         if (!timelines.equals(told)) {
             told = timelines;
-            frames.timelines(link, timelines);
+            sendTimelines(messages);
         }
         if (nowNanos - statusDueNanos >= 0 && link.queuedBytes() < MAX_QUEUED_BYTES) {
             // A relay notices that its source has stalled by hearing that one on standby is ahead.
             statusDueNanos = nowNanos + (feed == Feed.STATUS ? STANDBY_STATUS_NANOS : STATUS_NANOS);
-            frames.status(link, log.oldestSequence(), log.lastSequence(), log.retainFrom(), standing);
+            messages.begin(status, statusFrame, 0)
+                    .oldestSequence(log.oldestSequence())
+                    .lastSequence(log.lastSequence())
+                    .retainFrom(log.retainFrom())
+                    .appliedIndex(standing.appliedIndex())
+                    .leads((short) (standing.leads() ? 1 : 0))
+                    .confirmation(standing.confirmation());
+            int length = status.limit();
+            for (int voter : standing.voters()) {
+                statusFrame.putInt(length, voter, ByteOrder.LITTLE_ENDIAN);
+                length += Integer.BYTES;
+            }
+            link.send(statusFrame, 0, length);
+            link.flush();
         }
+    }
+
+    private void sendTimelines(LinkMessages messages) {
+        int body = messages.begin(new StreamTimelinesEncoder(), statusFrame, 0).limit();
+        statusFrame.putBytes(
+                body, told.encode(ByteBuffer.allocate(told.encodedBytes())).array());
+        link.send(statusFrame, 0, body + told.encodedBytes());
+        link.flush();
     }
 
     /** Sends at most one frame. The frame and the block are scratch space. */

@@ -14,8 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import meridian.platform.Miniature;
+import meridian.protocol.links.Confirmation;
 import meridian.stream.log.BlockRing;
-import meridian.stream.net.Confirmation;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.broadcast.BroadcastBufferDescriptor;
@@ -179,12 +179,12 @@ final class LiveFile {
     void confirm(Confirmation confirmation, long timelineId) {
         if (confirmation != confirmation() || timelineId != timelineId()) {
             header.putLongRelease(TIMELINE, timelineId);
-            header.putIntRelease(CONFIRMATION, confirmation.ordinal());
+            header.putIntRelease(CONFIRMATION, confirmation.value());
         }
     }
 
     Confirmation confirmation() {
-        return Confirmation.of(header.getIntVolatile(CONFIRMATION));
+        return Confirmation.get((short) header.getIntVolatile(CONFIRMATION));
     }
 
     /** The newest in the relay's file of timelines. */

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.links.Confirmation;
 import meridian.stream.StreamTail.AttestationHandler;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.log.TimelinesFile;
-import meridian.stream.net.Confirmation;
 import meridian.stream.net.RelayConnection;
 import org.agrona.concurrent.broadcast.BroadcastReceiver;
 

@@ -8,9 +8,9 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
+import meridian.protocol.links.Feed;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
-import meridian.stream.net.Feed;
 import meridian.stream.net.Source;
 
 /**

@@ -7,8 +7,8 @@ import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.memory.HeapKeeper;
 import meridian.platform.net.Network;
+import meridian.protocol.links.Confirmation;
 import meridian.stream.log.StreamLog;
-import meridian.stream.net.Confirmation;
 import meridian.stream.net.Source;
 import meridian.stream.net.StreamServer;
 

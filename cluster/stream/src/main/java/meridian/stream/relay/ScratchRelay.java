@@ -2,11 +2,11 @@ package meridian.stream.relay;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import meridian.protocol.links.Confirmation;
 import meridian.stream.StreamTail.AttestationHandler;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.BlockRing;
-import meridian.stream.net.Confirmation;
 
 /** A relay's shared memory with no files and no sequencers behind it, for a node that is warming up. */
 public final class ScratchRelay implements AutoCloseable {

@@ -5,10 +5,10 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
+import meridian.protocol.links.Confirmation;
 import meridian.stream.StreamTail.AttestationHandler;
 import meridian.stream.log.BlockRing;
 import meridian.stream.log.StreamLog;
-import meridian.stream.net.Confirmation;
 
 /**
  * A relay's {@link LiveFile}, made again if somebody deletes it. Replicas that have it mapped would notice nothing, but none could

@@ -11,9 +11,12 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.links.IntakeStatusEncoder;
+import meridian.protocol.links.PresentDecoder;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,14 +50,18 @@ class SayInWhoLeadsTest {
             network.listen(cluster.node("sequencer-1").orElseThrow().serviceAddress(), Wire.PEER, new LinkHandler() {
                 @Override
                 public void onOpen(Link link) {
-                    new IngressFrames().sendStatus(link, IngressFrames.NO_REIGN, 1, 0);
-                    link.flush();
+                    LinkMessages messages = new LinkMessages();
+                    messages.begin(new IntakeStatusEncoder())
+                            .reign(IngressFrames.NO_REIGN)
+                            .term(1);
+                    messages.sendAndFlush(link);
                 }
 
                 @Override
                 public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-                    if (IngressFrames.isPresent(length)) {
-                        roles.complete(IngressFrames.roles(frame, offset));
+                    LinkMessages messages = new LinkMessages();
+                    if (messages.read(frame, offset, length) == PresentDecoder.TEMPLATE_ID) {
+                        roles.complete(messages.as(new PresentDecoder()).roles());
                     }
                 }
 

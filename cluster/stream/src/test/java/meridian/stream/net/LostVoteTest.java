@@ -13,6 +13,7 @@ import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.Feed;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.block.Timelines;

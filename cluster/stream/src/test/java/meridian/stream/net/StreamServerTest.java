@@ -8,8 +8,13 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import meridian.stream.History;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.Feed;
+import meridian.protocol.links.StreamStatusDecoder;
+import meridian.protocol.links.StreamSubscriptionEncoder;
+import meridian.protocol.links.StreamTimelinesDecoder;
 import meridian.stream.StreamCluster;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,17 +28,28 @@ class StreamServerTest {
                 Socket socket = new Socket()) {
             cluster.commit(1_000);
             cluster.awaitReplica();
-            ByteBuffer subscribe = ByteBuffer.allocate(18).order(LITTLE_ENDIAN);
-            subscribe.putInt(14).put(Frames.SUBSCRIBE).putInt(1).putLong(1).put((byte) Feed.BLOCKS.ordinal());
+            LinkMessages messages = new LinkMessages();
+            int length = LinkMessages.HEADER_BYTES + StreamSubscriptionEncoder.BLOCK_LENGTH;
+            ByteBuffer subscribe = ByteBuffer.allocate(Integer.BYTES + length)
+                    .order(LITTLE_ENDIAN)
+                    .putInt(length);
+            messages.begin(new StreamSubscriptionEncoder(), new UnsafeBuffer(subscribe.array()), Integer.BYTES)
+                    .subscription(1)
+                    .fromSequence(1)
+                    .feed(Feed.BLOCKS);
 
             socket.connect(cluster.config("sequencer-1").peerAddress());
             socket.getOutputStream().write(subscribe.array());
             cluster.await("a frame", () -> hasAFrame(socket));
 
-            assertThat(socket.getInputStream().readNBytes(Integer.BYTES + 1)).endsWith(Frames.TIMELINES);
-            socket.getInputStream().skipNBytes(History.TIMELINES.encodedBytes());
-            assertThat(socket.getInputStream().readNBytes(Integer.BYTES + 1)).endsWith(Frames.STATUS);
+            assertThat(nextTemplate(socket)).isEqualTo(StreamTimelinesDecoder.TEMPLATE_ID);
+            assertThat(nextTemplate(socket)).isEqualTo(StreamStatusDecoder.TEMPLATE_ID);
         }
+    }
+
+    private static int nextTemplate(Socket socket) throws IOException {
+        int length = new UnsafeBuffer(socket.getInputStream().readNBytes(Integer.BYTES)).getInt(0, LITTLE_ENDIAN);
+        return new LinkMessages().read(new UnsafeBuffer(socket.getInputStream().readNBytes(length)), 0, length);
     }
 
     private static boolean hasAFrame(Socket socket) {

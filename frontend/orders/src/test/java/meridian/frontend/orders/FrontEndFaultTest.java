@@ -22,9 +22,11 @@ import meridian.platform.Admin;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.AudienceEncoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.RejectReason;
@@ -477,13 +479,16 @@ class FrontEndFaultTest {
         Network thief = venue.newNetwork("10.6.6.6");
         List<Link> links = new ArrayList<>();
         for (int guess = from; guess < to; guess++) {
-            // A HELLO, as meridian.delivery.Frame lays it out.
-            UnsafeBuffer hello = new UnsafeBuffer(new byte[32]);
-            hello.putLong(8, venue.frontEnd(1).config().id());
-            hello.putLong(16, -1 - guess);
+            // As meridian.delivery.Frame lays it out.
+            int length = LinkMessages.HEADER_BYTES + AudienceEncoder.BLOCK_LENGTH;
+            UnsafeBuffer hello = new UnsafeBuffer(new byte[length + Integer.BYTES]);
+            new LinkMessages()
+                    .begin(new AudienceEncoder(), hello, 0)
+                    .audience(venue.frontEnd(1).config().id())
+                    .startSecret(-1 - guess);
             CRC32C crc = new CRC32C();
-            crc.update(hello.byteArray(), 4, 28);
-            hello.putInt(0, (int) crc.getValue());
+            crc.update(hello.byteArray(), 0, length);
+            hello.putInt(length, (int) crc.getValue());
             links.add(thief.connect(replica.config().serviceAddress(NodeRole.GATEWAY), Wire.PEER, new LinkHandler() {
                 @Override
                 public void onOpen(Link link) {

@@ -27,6 +27,14 @@ public final class ClusterVersions {
         return FIRST + versions.size() - 1;
     }
 
+    /** @throws IllegalStateException unless this binary has the version in which something was written */
+    public void require(int version, String what) {
+        if (version < FIRST || version > newest()) {
+            throw new IllegalStateException(what + " is of cluster version " + version
+                    + ", and this binary has versions " + FIRST + " to " + newest());
+        }
+    }
+
     public int newestRules(int version) {
         return versions.get(version - FIRST).newestRules();
     }

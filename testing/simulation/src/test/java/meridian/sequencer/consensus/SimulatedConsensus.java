@@ -73,7 +73,7 @@ public final class SimulatedConsensus implements Duty {
         survey = new Survey(peers, node.clock());
         audit = new Audit(node.config().id(), fingerprints);
         venueClock = new VenueClock(ownClockOffsetNanos());
-        intake = new Intake(seat, venueClock, 0);
+        intake = new Intake(seat, venueClock, node::finalVersion, 0);
         surveyedNanos = node.clock().nanoTime();
         network.listen(node.config().serviceAddress(), Wire.PEER, intake);
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);

@@ -128,9 +128,7 @@ public final class UpCommand extends ClusterCommand {
 
     /** It waits for their first prices, so that the first order on a perpetual is not rejected. */
     private void keepFeedsRunning(LocalCluster cluster) {
-        if (cluster.indexFeed().isAlive()) {
-            return;
-        }
+
         keepRunning(cluster.indexFeed());
         try {
             Await.until(
@@ -139,8 +137,9 @@ public final class UpCommand extends ClusterCommand {
                     () -> Catalogue.of(cluster.venue()).reference().instruments().stream()
                             .filter(book -> book.kind() == InstrumentKind.Perpetual
                                     && book.status() == InstrumentStatus.Open
-                                    && !book.hasQuorum())
-                            .map(book -> book.symbol() + " has no quorum of them, and takes only closing orders")
+                                    && (book.staleIndex() || !book.hasQuorum()))
+                            .map(book -> book.symbol()
+                                    + " has no index from a quorum of them, and takes only closing orders")
                             .findFirst());
         } catch (OperatorException | QueryException e) {
             out().println("Note: " + e.getMessage() + "."); // The cluster is up all the same.

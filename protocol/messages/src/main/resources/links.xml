@@ -1,0 +1,108 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!--
+  What nodes say to each other. Each frame holds one message, and its body, if it has one, fills the rest of the frame.
+  The version is the cluster version, and docs/versions.md says how a message may change. A field that the sender lacks reads as 0.
+-->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
+                   package="meridian.protocol.links" id="8" version="3" byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <enum name="Feed" encodingType="uint8" description="What a subscriber wants of a server">
+      <validValue name="STATUS" description="Nothing but frequent word of how far the server has come">0</validValue>
+      <validValue name="HEADERS" description="The header of each block, whose digest vouches for the history up to there">1</validValue>
+      <validValue name="BLOCKS">2</validValue>
+    </enum>
+    <enum name="Confirmation" encodingType="uint8" description="How a relay knows that its timelines are those of a majority of the sequencers">
+      <validValue name="NONE" description="It knows only what its disk says, which may be an old one">0</validValue>
+      <validValue name="EARLIER" description="They have said so since its start, but may have given up its last records since">1</validValue>
+      <validValue name="CURRENT" description="They say so now, to it or to the relay that has just sent it a block">2</validValue>
+    </enum>
+  </types>
+
+  <!-- Every link. Each end sends this first, and again when it learns of a later final version. -->
+  <sbe:message name="Hello" id="1">
+    <field name="clusterId" id="1" type="int64" description="0 from a tool"/>
+    <field name="finalVersion" id="2" type="uint16" description="The latest cluster version that the sender knows to be final"/>
+    <field name="newestVersion" id="3" type="uint16" description="The newest in its binary"/>
+  </sbe:message>
+
+  <!-- From a submitter to a sequencer. -->
+  <sbe:message name="OpenReign" id="10" description="The batches that follow start again from the oldest uncommitted one">
+    <field name="reign" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Submit" id="11" description="The body is a batch, as it will lie in the log"/>
+  <sbe:message name="Present" id="12" description="Answers a status, so that each sequencer knows who could use it as a leader">
+    <field name="roles" id="1" type="int32" description="The bits of its roles"/>
+  </sbe:message>
+  <sbe:message name="Stranded" id="13" description="The submitter hears this sequencer, but no leader"/>
+  <!-- From a sequencer to a submitter. -->
+  <sbe:message name="IntakeStatus" id="14">
+    <field name="reign" id="1" type="int64" description="0 unless it leads"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="committedBatch" id="3" type="int64" description="The batches of this link up to this one are on a majority of disks"/>
+  </sbe:message>
+
+  <!-- To a server of the stream, which is a sequencer or a relay. -->
+  <sbe:message name="StreamSubscription" id="20" description="Replaces the last one">
+    <field name="subscription" id="1" type="int32"/>
+    <field name="fromSequence" id="2" type="int64"/>
+    <field name="feed" id="3" type="Feed"/>
+  </sbe:message>
+  <sbe:message name="Attestation" id="21">
+    <field name="witnessId" id="1" type="int32"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="chain" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="StreamDamage" id="22" description="This record could not be read from the files of the server">
+    <field name="sequence" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="StreamFetch" id="23" description="The record may be in its archive. The answer is one StreamData, perhaps empty">
+    <field name="sequence" id="1" type="int64"/>
+  </sbe:message>
+  <!-- From a server of the stream. -->
+  <sbe:message name="StreamStatus" id="24" description="Also its heartbeat. The body is the ID of each voter, as an int32">
+    <field name="oldestSequence" id="1" type="int64"/>
+    <field name="lastSequence" id="2" type="int64"/>
+    <field name="retainFrom" id="3" type="int64"/>
+    <field name="appliedIndex" id="4" type="int64"/>
+    <field name="leads" id="5" type="uint8"/>
+    <field name="confirmation" id="6" type="Confirmation"/>
+  </sbe:message>
+  <sbe:message name="StreamData" id="25" description="The body is consecutive blocks, or their headers alone">
+    <field name="subscription" id="1" type="int32"/>
+  </sbe:message>
+  <sbe:message name="StreamTimelines" id="26" description="Before the first status, and whenever they change. The body is its timelines"/>
+
+  <!-- From a front end to a replica. Here and in the other direction, each frame ends with a CRC-32C of the rest. -->
+  <sbe:message name="Audience" id="30" description="Comes first, and says whose output is wanted">
+    <field name="audience" id="1" type="int32"/>
+    <field name="startSecret" id="2" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Ping" id="31"/>
+  <sbe:message name="Question" id="32" description="The topic says what the body is">
+    <field name="questionId" id="1" type="int64"/>
+    <field name="leastSequence" id="2" type="int64"/>
+    <field name="topic" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="QuestionWithdrawn" id="33">
+    <field name="questionId" id="1" type="int64"/>
+  </sbe:message>
+  <!-- From a replica to a front end. -->
+  <sbe:message name="Output" id="34" description="The body is the messages of these records: i32 length, i32 key, i64 number, bytes">
+    <field name="after" id="1" type="int64"/>
+    <field name="through" id="2" type="int64"/>
+    <field name="venueNanos" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Pong" id="35">
+    <field name="riskIsBehind" id="1" type="uint8"/>
+    <field name="disksAreFull" id="2" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="Answer" id="36" description="The body is the answer">
+    <field name="questionId" id="1" type="int64"/>
+  </sbe:message>
+</sbe:messageSchema>
