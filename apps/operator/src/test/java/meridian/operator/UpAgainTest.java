@@ -1,0 +1,35 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UpAgainTest {
+    @Test
+    void upWaitsForPricesFromAFeedThatOutlivedTheNodes(@TempDir Path home) {
+        Path directory = home.resolve("venue");
+        try {
+            Shell.succeed(directory, "up --base-port 0 --nodes sequencer=1,relay=1,matching=1,frontend=1,risk=1");
+            try (LocalCluster cluster = LocalCluster.attach(directory, node -> Launch.supervised())) {
+                cluster.indexFeed().pause();
+                cluster.config()
+                        .nodes()
+                        .forEach(node -> cluster.process(node.name()).kill());
+
+                assertThat(Shell.succeed(directory, "up")).contains("BTC-PERP has no index");
+                cluster.indexFeed().resume();
+            }
+            assertThat(Shell.succeed(directory, "up")).doesNotContain("no index");
+            assertThat(Shell.succeed(directory, "order buy 0.01 BTC-PERP")).containsIgnoringCase("filled");
+        } finally {
+            Shell.on(directory, "down --erase");
+        }
+    }
+}
