@@ -116,7 +116,13 @@ class ClusterVersionCommandTest {
         }
         cluster.process("sequencer-1").stop();
         cluster.start("sequencer-1", next); // It reads entries of both versions.
-        cluster.awaitReady(TIMEOUT);
+        Await.until(
+                "the sequencers",
+                TIMEOUT,
+                () -> Await.unless(
+                        cluster.cluster().statuses(cluster.config().nodes(NodeRole.SEQUENCER)).stream()
+                                .allMatch(NodeStatus::ready),
+                        "one is not ready"));
     }
 
     /** Goes straight to the sequence, and returns its rejection. */

@@ -229,7 +229,9 @@ abstract class Burglary {
 
     static DirectBuffer frame(int kind, long first, long leastSequence, int topic, DirectBuffer body) {
         DirectBuffer head = kind == HELLO
-                ? linkMessage(new AudienceEncoder(), hello -> hello.audience((int) first))
+                ? linkMessage(
+                        new AudienceEncoder(),
+                        hello -> hello.audience((int) first).startSecret((int) leastSequence))
                 : linkMessage(
                         new QuestionEncoder(),
                         question -> question.questionId(first)

@@ -16,6 +16,7 @@ import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.RecordKind;
+import meridian.protocol.links.AttestationEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -53,10 +54,9 @@ class StolenKeyTest extends Burglary {
 
     @Test
     void noNodeAttestsInAnothersName() {
-        UnsafeBuffer attestation = new UnsafeBuffer(new byte[21]);
-        attestation.putByte(0, (byte) 2);
-        attestation.putInt(1, venue.config("matching-1").id());
-        attestation.putLong(5, 1L << 40);
+        DirectBuffer attestation = linkMessage(
+                new AttestationEncoder(),
+                said -> said.witnessId(venue.config("matching-1").id()).sequence(1L << 40));
         try (Thief thief =
                 new Thief(venue.config, "risk-1", venue.config("relay-1").peerAddress())) {
             thief.send(attestation, attestation.capacity());
@@ -113,22 +113,31 @@ class StolenKeyTest extends Burglary {
             int epoch = verdict("frontend-1", OPERATOR, venue.passwords.of(OPERATOR))
                     .epoch();
 
-            List<String> sequenced = sessionsRecordsAfter(keyOf, batch -> {
-                for (int id = 1; id < 200; id++) {
-                    long orderId = id;
-                    DirectBuffer deposit = message(
-                            new DepositEncoder(),
-                            request -> request.clientOrderId(orderId)
-                                    .accountId(ALICE)
-                                    .assetId((short) 1)
-                                    .amount(9_000_000)
-                                    .reference(orderId));
-                    batch.add(RecordKind.REQUEST, OPERATOR, epoch, id, deposit, 0, deposit.capacity());
-                }
-                batch.add(RecordKind.LOGOUT, OPERATOR, epoch, Batch.ONLY_IF_HELD, new UnsafeBuffer(new byte[0]), 0, 0);
-            });
+            for (int firstId : new int[] {1, 101}) { // No batch holds them all.
+                List<String> sequenced = sessionsRecordsAfter(keyOf, batch -> {
+                    for (int id = firstId; id < firstId + 100; id++) {
+                        long orderId = id;
+                        DirectBuffer deposit = message(
+                                new DepositEncoder(),
+                                request -> request.clientOrderId(orderId)
+                                        .accountId(ALICE)
+                                        .assetId((short) 1)
+                                        .amount(9_000_000)
+                                        .reference(orderId));
+                        batch.add(RecordKind.REQUEST, OPERATOR, epoch, id, deposit, 0, deposit.capacity());
+                    }
+                    batch.add(
+                            RecordKind.LOGOUT,
+                            OPERATOR,
+                            epoch,
+                            Batch.ONLY_IF_HELD,
+                            new UnsafeBuffer(new byte[0]),
+                            0,
+                            0);
+                });
 
-            assertThat(sequenced).isEmpty();
+                assertThat(sequenced).isEmpty();
+            }
             Venue.outcome(operator.blockAccount(ALICE, false));
         }
     }

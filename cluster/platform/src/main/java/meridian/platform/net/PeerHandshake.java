@@ -37,7 +37,7 @@ public final class PeerHandshake implements LinkHandler {
             return KnownVersions.ALL.newest();
         }
 
-        /** The other end knows of a later final version, which this binary has. */
+        /** Another node of the cluster knows of a later final version, which this binary may lack. */
         default void onLaterFinalVersion(int version, int peerId) {}
 
         /** @param event the kind of event by which a node reports it */
@@ -110,9 +110,9 @@ public final class PeerHandshake implements LinkHandler {
             refuse(link, "other_version", binaries + ". A release runs only beside the one before it");
         } else {
             greeted = true;
-            if (finalVersion > own.finalVersion()) {
-                own.onLaterFinalVersion(finalVersion, link.peerId());
-            }
+        }
+        if (other.clusterId() == own.clusterId() && finalVersion > own.finalVersion()) {
+            own.onLaterFinalVersion(finalVersion, link.peerId());
         }
     }
 

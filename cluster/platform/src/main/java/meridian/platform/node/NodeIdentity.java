@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.platform.disk.DataFormat;
 import meridian.platform.net.Link;
 import meridian.platform.net.PeerHandshake;
@@ -35,13 +36,17 @@ final class NodeIdentity implements PeerHandshake.Identity {
         return finalVersion.get();
     }
 
-    /** A front end may be in a stranger's hands, and must not be able to close the way back from an upgrade. */
+    /** A front end may be in a stranger's hands, and must not be able to stop a node, or to close the way back from an upgrade. */
     @Override
     public void onLaterFinalVersion(int version, int peerId) {
-        if (peerId == Link.UNPROVEN
-                || node.member(peerId).filter(peer -> !peer.isFrontEnd()).isPresent()) {
-            onVersionFinal(version);
+        if (peerId != Link.UNPROVEN
+                && node.member(peerId).map(NodeConfig::isFrontEnd).orElse(true)) {
+            return;
         }
+        if (version > newestVersion()) {
+            node.halt("the venue needs cluster version " + version + ", which is final, so run a newer release");
+        }
+        onVersionFinal(version);
     }
 
     void onVersionFinal(int version) {

@@ -10,7 +10,10 @@ import java.util.zip.CRC32C;
 import meridian.delivery.Outlets;
 import meridian.delivery.Question;
 import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
+import meridian.protocol.links.AudienceEncoder;
+import meridian.protocol.links.QuestionEncoder;
 import meridian.replica.serve.PasswordChecks.Result;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,8 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** One link of one front end's key, in stepped time. */
 class GuessLinesTest {
-    private static final int HELLO = 0;
-    private static final int QUESTION = 2;
+    private static final int HELLO = AudienceEncoder.TEMPLATE_ID;
+    private static final int QUESTION = QuestionEncoder.TEMPLATE_ID;
     private static final int CONNECTIONS = 1_000;
 
     private final GuessLines lines = new GuessLines(CONNECTIONS);
@@ -122,13 +125,19 @@ class GuessLinesTest {
 
     /** As {@code meridian.delivery.Frame} lays it out. */
     private void send(int kind, long first) {
-        UnsafeBuffer frame = new UnsafeBuffer(new byte[32]);
-        frame.putInt(4, kind);
-        frame.putLong(8, first);
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[64]);
+        LinkMessages messages = new LinkMessages();
+        int length = kind == HELLO
+                ? messages.begin(new AudienceEncoder(), frame, 0)
+                        .audience((int) first)
+                        .limit()
+                : messages.begin(new QuestionEncoder(), frame, 0)
+                        .questionId(first)
+                        .limit();
         CRC32C crc = new CRC32C();
-        crc.update(frame.byteArray(), 4, frame.capacity() - 4);
-        frame.putInt(0, (int) crc.getValue());
-        outlets.onFrame(link, frame, 0, frame.capacity());
+        crc.update(frame.byteArray(), 0, length);
+        frame.putInt(length, (int) crc.getValue());
+        outlets.onFrame(link, frame, 0, length + Integer.BYTES);
     }
 
     private static <T> T stub(Class<T> type, Calls calls) {
