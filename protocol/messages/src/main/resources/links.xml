@@ -97,6 +97,9 @@
     <field name="after" id="1" type="int64"/>
     <field name="through" id="2" type="int64"/>
     <field name="venueNanos" id="3" type="int64"/>
+    <field name="timelineId" id="4" type="int64" description="That of the last of these records"/>
+    <field name="timelineFirstSequence" id="5" type="int64"/>
+    <field name="timelineStartedNanos" id="6" type="int64"/>
   </sbe:message>
   <sbe:message name="Pong" id="35">
     <field name="riskIsBehind" id="1" type="uint8"/>

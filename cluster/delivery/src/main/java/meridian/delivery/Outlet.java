@@ -145,6 +145,10 @@ final class Outlet {
 
     private void sendBatch(long through) {
         output.after(sentThrough).through(through).venueNanos(outlets.venueNanos());
+        Outlets.Timeline timeline = outlets.timelineOf(through);
+        output.timelineId(timeline.id())
+                .timelineFirstSequence(timeline.firstSequence())
+                .timelineStartedNanos(timeline.startedNanos());
         batch.send(link);
         sentThrough = through;
     }

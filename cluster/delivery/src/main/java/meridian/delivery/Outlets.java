@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
@@ -25,6 +26,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         boolean admits(Link link, int audience, int startSecret);
     }
 
+    public record Timeline(long id, long firstSequence, long startedNanos) {
+        /** Before the first. */
+        public static final Timeline NONE = new Timeline(0, 0, 0);
+    }
+
     private final LongSupplier certified;
     private final LongSupplier venueNanos;
     private final Consumer<Question> questions;
@@ -39,6 +45,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private LongConsumer firstInCycle = nowNanos -> {};
     private BooleanSupplier riskIsBehind = () -> false;
     private BooleanSupplier disksAreFull = () -> false;
+    private LongFunction<Timeline> timelines = sequence -> Timeline.NONE;
     private boolean closed;
 
     /** @param certified the role has had all output up to this number, and none beyond */
@@ -68,6 +75,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** Likewise. */
     public void tellWhetherDisksAreFull(BooleanSupplier areFull) {
         disksAreFull = areFull;
+    }
+
+    /** Each batch names the timeline of its last record. */
+    public void nameTimelines(LongFunction<Timeline> ofSequence) {
+        timelines = ofSequence;
     }
 
     public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
@@ -178,6 +190,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     long certified() {
         return certified.getAsLong();
+    }
+
+    Timeline timelineOf(long sequence) {
+        return timelines.apply(sequence);
     }
 
     long venueNanos() {

@@ -51,6 +51,7 @@ public final class ReplicaPair {
         void onStart(long sequence);
     }
 
+    private final Node node;
     private final Network network;
     private final Clock clock;
     private final NodeRole role;
@@ -62,6 +63,7 @@ public final class ReplicaPair {
     private final Source[] sources;
     private final FirstCopies firstCopies = new FirstCopies();
 
+    private final FollowedTimeline timeline = new FollowedTimeline();
     /** Null unless the role's streams need passwords. */
     private final PrivateCopies privateCopies;
 
@@ -86,6 +88,7 @@ public final class ReplicaPair {
      */
     public ReplicaPair(
             Node node, Network network, NodeRole role, int audience, DeliveryStatus status, Listener listener) {
+        this.node = node;
         this.network = network;
         this.role = role;
         this.audience = audience;
@@ -205,7 +208,20 @@ public final class ReplicaPair {
         }
     }
 
+    /** All that a front end holds may be of an abandoned branch, and it keeps nothing that a restart would lose. */
+    private boolean haltsForOtherHistory(Frame frame) {
+        boolean forked = frame.template() == OutputDecoder.TEMPLATE_ID && !timeline.admits(frame.as(output), position);
+        if (forked) {
+            node.halt("records have been given up: a replica's history parts at " + output.timelineFirstSequence()
+                    + " from the one that this front end has passed on up to " + position + ". Start it again");
+        }
+        return forked;
+    }
+
     boolean joinsUp(Frame frame) {
+        if (haltsForOtherHistory(frame)) {
+            return false;
+        }
         return frame.template() != OutputDecoder.TEMPLATE_ID
                 || !started
                 || frame.as(output).after() <= position;
@@ -225,6 +241,9 @@ public final class ReplicaPair {
             startAfter(output.after());
         }
         long before = position;
+        if (output.through() >= position) {
+            timeline.follow(output);
+        }
         // First, so that a question which a message prompts goes to a replica that has reached that message.
         if (output.through() > position || venueNanos == 0) {
             position = Math.max(position, output.through());
@@ -277,6 +296,7 @@ public final class ReplicaPair {
     private void startAfter(long sequence) {
         started = true;
         position = sequence;
+        timeline.forget();
         firstCopies.restartAfter(sequence);
         listener.onStart(sequence);
     }

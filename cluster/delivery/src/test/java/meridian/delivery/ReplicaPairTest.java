@@ -2,6 +2,7 @@ package meridian.delivery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
@@ -9,7 +10,10 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.platform.ClusterConfig;
@@ -52,6 +56,8 @@ class ReplicaPairTest {
     private final List<Long> received = new ArrayList<>();
     private final List<Long> starts = new ArrayList<>();
 
+    private final NavigableMap<Long, Outlets.Timeline> timelines = new TreeMap<>(Map.of(0L, Outlets.Timeline.NONE));
+
     private NodeRole role = NodeRole.GATEWAY;
     private SimulatedNode frontEnd;
     private ReplicaPair pair;
@@ -78,6 +84,42 @@ class ReplicaPairTest {
             return 0;
         });
         runMillis(200);
+    }
+
+    /** The records are given up in the timeline that the front end follows, or in the one before it. */
+    @ParameterizedTest
+    @ValueSource(longs = {300, 100})
+    void aFrontEndThatOutlivesGivenUpRecordsHaltsAndPassesOnNothingOfTheNewBranch(long lastSurviving) {
+        beginTimeline(1, 250);
+        runMillis(800);
+        int passedOn = received.size();
+
+        beginTimeline(2, lastSurviving + 1);
+        for (FakeReplica replica : replicas) {
+            replica.outlets.close();
+            replica.certified = lastSurviving;
+            replica.lagMillis = nowMillis() - lastSurviving;
+            replica.open();
+        }
+
+        assertThatThrownBy(() -> runMillis(140)).hasMessageContaining("records have been given up");
+        runMillis(2_000);
+        assertThat(received.size()).isBetween(passedOn, 1_000);
+    }
+
+    @Test
+    void aTimelineThatLosesNothingIsNotNoticedEvenIfOneReplicaComesToItLater() {
+        serving(0).lagMillis = 100;
+        beginTimeline(1, 250);
+        beginTimeline(2, 260);
+        runMillis(500);
+
+        assertNothingWasNoticed();
+    }
+
+    private void beginTimeline(long id, long firstSequence) {
+        timelines.put(firstSequence, new Outlets.Timeline(id, firstSequence, scheduler.nanoTime()));
+        timelines.tailMap(firstSequence, false).clear();
     }
 
     @Test
@@ -476,19 +518,25 @@ class ReplicaPairTest {
         long wrongAt;
         long oldestKept = 100;
 
-        private final Outlets outlets;
+        private final Network network;
+        private Outlets outlets;
         private long certified;
 
         FakeReplica(SimulatedNode node) {
             this.node = node;
-            Network network = node.newNetwork();
+            network = node.newNetwork();
+            open();
+            node.run("role", network, this);
+        }
+
+        void open() {
             outlets = new Outlets(
                     network,
                     node.config().serviceAddress(role),
                     () -> certified,
                     () -> MILLISECONDS.toNanos(certified),
                     this::answer);
-            node.run("role", network, this);
+            outlets.nameTimelines(sequence -> timelines.floorEntry(sequence).getValue());
         }
 
         @Override

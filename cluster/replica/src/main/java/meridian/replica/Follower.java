@@ -77,6 +77,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         foresight = new Foresight(core, this);
         chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
         standing = new Standing(core.sequence(), core.timeNanos());
+        standing.setTimelines(core.control().timelines());
         certifier = new Certifier(chains, core.control().witnesses());
         summary = CoreSummary.of(core, nodeId, 0, 0, core.control().rulesInUse());
         tradedAtNanos = nowNanos;
@@ -159,6 +160,9 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             // The core is total, so this means that its memory is not what it wrote.
             LOG.error("the core failed at {}", sequence, e);
             throw new DamagedStateException("the core failed at " + sequence + ": " + e);
+        }
+        if (kind == RecordKind.SERVICE && writerId == 0) {
+            standing.setTimelines(core.control().timelines()); // The sequencers write only to begin one.
         }
         chains.add(sequence, core.chain());
         topWriter.onRecord(sequence, timeNanos, kind, writerId, length);

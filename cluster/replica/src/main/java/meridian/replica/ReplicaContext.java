@@ -3,6 +3,7 @@ package meridian.replica;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.core.Core;
+import meridian.delivery.Outlets;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.stream.ingress.Ingress;
@@ -61,6 +62,11 @@ public interface ReplicaContext {
     /** Whether the venue has halted for want of disk, as of a moment ago. */
     default boolean disksAreFull() {
         return false;
+    }
+
+    /** For a record that this replica has applied. */
+    default Outlets.Timeline timelineOf(long sequence) {
+        return Outlets.Timeline.NONE;
     }
 
     History history();

@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.core.Core;
+import meridian.delivery.Outlets;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
@@ -204,6 +205,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     @Override
     public boolean riskIsBehind() {
         return standing.riskIsBehind();
+    }
+
+    @Override
+    public Outlets.Timeline timelineOf(long sequence) {
+        return standing.timelineOf(sequence);
     }
 
     @Override

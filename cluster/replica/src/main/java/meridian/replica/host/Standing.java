@@ -1,5 +1,9 @@
 package meridian.replica.host;
 
+import java.util.List;
+import meridian.core.view.TimelineView;
+import meridian.delivery.Outlets.Timeline;
+
 /**
  * How far one core has got, for all of the replica's threads. Each field has one writer. Whoever reads a number here also sees
  * the output, the losses and the answers of all records up to it. It does not refer to the core, so a role that has stalled
@@ -14,6 +18,7 @@ public final class Standing {
     private volatile boolean seesLate;
     private volatile Bearing bearing = Bearing.NONE;
     private volatile boolean riskBehind;
+    private volatile List<Timeline> timelines = List.of();
     private volatile boolean disksFull;
     private volatile RuntimeException failure;
 
@@ -86,6 +91,23 @@ public final class Standing {
 
     Bearing bearing() {
         return bearing;
+    }
+
+    /** For the core's thread, before the first record of the newest can be certified. */
+    public void setTimelines(List<TimelineView> oldestFirst) {
+        timelines = oldestFirst.stream()
+                .map(view -> new Timeline(view.id(), view.firstSequence(), view.startedNanos()))
+                .toList();
+    }
+
+    Timeline timelineOf(long sequence) {
+        List<Timeline> known = timelines;
+        for (int index = known.size() - 1; index >= 0; index--) {
+            if (known.get(index).firstSequence() <= sequence) {
+                return known.get(index);
+            }
+        }
+        return Timeline.NONE;
     }
 
     public void setDisksFull(boolean full) {

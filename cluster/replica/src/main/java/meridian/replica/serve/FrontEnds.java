@@ -58,6 +58,7 @@ public final class FrontEnds {
                 this::onQuestion);
         passwords = new PasswordChecks(task -> replica.node().background().execute(task), outlets::post);
         guesses = new GuessLines(replica.node().cluster().get(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT));
+        outlets.nameTimelines(replica::timelineOf);
         outlets.beginCyclesWith(guesses::poll);
     }
 

@@ -1,0 +1,30 @@
+package meridian.delivery;
+
+import meridian.protocol.links.OutputDecoder;
+
+/** The timeline of the last record that a front end has passed on. Sequence numbers alone cannot show that records have been given up. */
+final class FollowedTimeline {
+    private boolean known;
+    private long id;
+    private long firstSequence;
+    private long startedNanos;
+
+    void follow(OutputDecoder batch) {
+        known = true;
+        id = batch.timelineId();
+        firstSequence = batch.timelineFirstSequence();
+        startedNanos = batch.timelineStartedNanos();
+    }
+
+    void forget() {
+        known = false;
+    }
+
+    /** Whether the batch can belong to the same history: to this timeline, to one that follows the position, or to an earlier one. */
+    boolean admits(OutputDecoder batch, long position) {
+        return !known
+                || batch.timelineId() == id
+                || batch.timelineFirstSequence() > position
+                || (batch.through() < firstSequence && batch.timelineStartedNanos() <= startedNanos);
+    }
+}
