@@ -27,4 +27,4 @@ The chosen rule errs towards refusing: `1-23` and `12-3` have one skeleton. We t
 
 The check needs the text in the core, so transfers have a field of 128 bytes for it. That holds a transaction's hash on the common chains, and keeps a request within the 192 bytes that a front end allows an operator without counting waste.
 The core works out the number, so a client in another language needs no hashing, and cannot send a number that disagrees with its text. It keeps a digest of skeleton and contents, and not the text.
-Transfers under plain numbers are not compared in this way and take no second row, since a program's counter makes no slips.
+Transfers under plain numbers take no second row. At first they were not compared either, since a program's counter makes no slips. That was wrong: a person repeated a program's 4711 as `4,711`, and it was paid again. A number now looks like its digits.

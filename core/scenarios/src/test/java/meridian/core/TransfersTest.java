@@ -155,6 +155,23 @@ class TransfersTest {
         exchange.expectOperator("rejected: WithdrawalsFrozen 0");
     }
 
+    @Test
+    void norDoesItMatterWhichOfTwoLikeReferencesCameAsANumber() {
+        deposit(50, 4711, "");
+        for (String retyped : List.of("4,711", "004711", "4711.0")) {
+            deposit(50, 0, retyped);
+            exchange.expectOperator("rejected: SimilarReference 4711");
+        }
+
+        deposit(50, 0, "0815");
+        deposit(50, 815, "");
+        alice.has(DOLLARS, 1_100, 0);
+
+        deposit(60, 0, "4,711");
+        deposit(60, 815, "");
+        alice.has(DOLLARS, 1_220, 0);
+    }
+
     private void deposit(long amount, long reference, String text) {
         send.write(new DepositEncoder()::wrapAndApplyHeader)
                 .accountId(alice.account())

@@ -90,7 +90,7 @@ public final class Treasury {
         if (earlier != null) {
             return whyUsed(earlier.transfer(), transfer);
         }
-        similarReference = hasText ? state.similarTransfers.find(transfer, text) : 0;
+        similarReference = findSimilar(transfer, hasText ? text : Long.toString(number));
         if (similarReference != 0) {
             return RejectReason.SimilarReference;
         }
@@ -105,6 +105,20 @@ public final class Treasury {
             state.similarTransfers.remember(transfer, text, reference);
         }
         return null;
+    }
+
+    /** A number looks like its digits. One with unknown contents may have been this very transfer. */
+    private long findSimilar(Transfer transfer, String text) {
+        long ofText = state.similarTransfers.find(transfer, text);
+        if (ofText != 0) {
+            return ofText;
+        }
+        String skeleton = ReferenceText.skeleton(text);
+        long ofSkeleton = skeleton.isEmpty() ? 0 : ReferenceText.number(skeleton);
+        Transfers.Entry earlier = state.transfers.find(ofSkeleton);
+        return earlier == null || whyUsed(earlier.transfer(), transfer) == RejectReason.ReferenceConflict
+                ? 0
+                : ofSkeleton;
     }
 
     /** The earlier reference, for a transfer that has just been refused as too like it. */

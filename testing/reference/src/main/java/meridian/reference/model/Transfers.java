@@ -103,8 +103,13 @@ final class Transfers {
         Contents earlier = contentsByReference.get(reference.number());
         require(!contents.equals(earlier), RejectReason.DuplicateReference);
         require(earlier == null, RejectReason.ReferenceConflict);
-        Long similar = referencesByAppearance.get(new Appearance(contents, reference.skeleton()));
-        if (reference.hasText() && similar != null) {
+        String skeleton = reference.hasText() ? reference.skeleton() : Long.toString(reference.number());
+        Long similar = referencesByAppearance.get(new Appearance(contents, skeleton));
+        long ofSkeleton = new Reference(0, skeleton).number();
+        if (similar == null && contents.equals(contentsByReference.get(ofSkeleton))) {
+            similar = ofSkeleton;
+        }
+        if (similar != null) {
             throw new Rejection(RejectReason.SimilarReference, similar);
         }
         venue.memory.check(counts -> count(counts, reference));
