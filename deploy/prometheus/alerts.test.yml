@@ -277,6 +277,18 @@ tests:
           - {labels: '{alertname="OutputAtRisk",node="b"}', value: 1}
           - {labels: '{alertname="HistoryAtRisk",node="a"}', value: 1}
 
+  - name: a record is poisoned
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_halted_at{node="a"}', values: 0x4 48213x5}
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="HaltedAtARecord",node="a"}', value: 1}
+
   - name: a snapshotter stays away, and the stream fills a disk in ten hours
     interval: 1m
     input_series:

@@ -314,6 +314,12 @@ groups:
             {{ printf "meridian_top_writer_session{node='%s'}" .Labels.node | query | first | value | printf "%.0f" }}
             writes most, about {{ humanize .Value }}B a second{{ end }}
           runbook: runbooks/full-disk.md
+      - alert: HaltedAtARecord
+        expr: meridian_halted_at > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} cannot apply a record, and has halted before it"
+          runbook: runbooks/poisoned-record.md
       - alert: OrdersRefusedForDisk
         expr: max(meridian_venue_disk_level and meridian_up_and_ready == 1) > 0
         labels: {severity: page}

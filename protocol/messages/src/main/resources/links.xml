@@ -104,6 +104,7 @@
   <sbe:message name="Pong" id="35">
     <field name="riskIsBehind" id="1" type="uint8"/>
     <field name="disksAreFull" id="2" type="uint8"/>
+    <field name="haltedAt" id="3" type="int64" description="The poisoned record at which trading is halted, or 0"/>
   </sbe:message>
   <sbe:message name="Answer" id="36" description="The body is the answer">
     <field name="questionId" id="1" type="int64"/>

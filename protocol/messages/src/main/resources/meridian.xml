@@ -141,6 +141,7 @@
       <validValue name="NodeLacksVersion">61</validValue>
       <validValue name="VersionOutOfReach">62</validValue>
       <validValue name="VersionInUse">63</validValue>
+      <validValue name="RejectedByOperator">70</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -413,6 +414,11 @@
   </sbe:message>
   <sbe:message name="Fence" id="63">
     <field name="firstDivergentSequence" id="1" type="int64"/>
+  </sbe:message>
+  <!-- From a witness that has never applied that earlier record, and now never will. A majority of them rejects it. -->
+  <sbe:message name="RejectionVote" id="85" sinceVersion="3">
+    <field name="recordSequence" id="1" type="int64"/>
+    <field name="timelineId" id="2" type="int64" description="That of the record"/>
   </sbe:message>
   <sbe:message name="SnapshotMarker" id="64">
     <field name="previousMarker" id="1" type="int64"/>

@@ -21,6 +21,7 @@ final class StateSteps {
         addFreezesAndOrdersOnly(state);
         declareFeeds(state);
         addStreamEnds(state);
+        state.add("rejectedRecord", "sequence");
         state.add("riskWatch", "seenNanos", "calledAccounts");
     }
 

@@ -1,4 +1,5 @@
 package meridian.operator;
+import static meridian.operator.SteadyTrading.whileBobTrades;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,7 +65,7 @@ class LiveUpgradeTest {
         assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, " + fourthReplica);
         assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("FeatureNotActive");
 
-        whileBobTrades(() -> {
+        whileBobTrades(cluster, () -> {
             assertThatThrownBy(() -> rollOneNode(Distribution.current())).isInstanceOf(CancellationException.class);
             cluster.process(leftStopped).stop(); // As if a second run had been interrupted in mid-step.
             int replaced = new RollingUpgrade(cluster, Distribution.current(), line -> {}).run();
@@ -120,43 +121,6 @@ class LiveUpgradeTest {
                     }
                 })
                 .run();
-    }
-
-    /** Every order that Bob sends meanwhile must have exactly one outcome, in order. */
-    private void whileBobTrades(Runnable work) {
-        List<Long> answered = new ArrayList<>();
-        AtomicBoolean done = new AtomicBoolean();
-        List<CompletableFuture<?>> placed = new ArrayList<>();
-        int sent;
-        try (TraderClient bob = cluster.venue().as(ExampleVenue.BOB).trader(response -> note(response, answered))) {
-            CompletableFuture<Integer> orders = CompletableFuture.supplyAsync(() -> {
-                int count = 0;
-                for (; !done.get(); count++) {
-                    placed.add(bob.place(
-                            Order.limit(1, Side.Buy, 5_900_000, 100_000).timeInForce(TimeInForce.ImmediateOrCancel)));
-                    Await.pause(Duration.ofMillis(5));
-                }
-                return count;
-            });
-            try {
-                work.run();
-            } finally {
-                done.set(true);
-            }
-            sent = orders.join();
-            bob.awaitOutcomes(Duration.ofMinutes(1));
-        }
-        int refused = (int) placed.stream()
-                .filter(order -> order.handle((accepted, failure) -> RejectedException.isRefusal(failure))
-                        .join())
-                .count();
-        assertThat(answered).hasSize(sent - refused).doesNotHaveDuplicates().isSorted();
-    }
-
-    private static void note(Response response, List<Long> answered) {
-        if (response.clientOrderId() != 0) {
-            answered.add(response.clientOrderId());
-        }
     }
 
     private String meridian(String command) {

@@ -46,6 +46,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private BooleanSupplier riskIsBehind = () -> false;
     private BooleanSupplier disksAreFull = () -> false;
     private LongFunction<Timeline> timelines = sequence -> Timeline.NONE;
+    private LongSupplier haltedAt = () -> 0;
     private boolean closed;
 
     /** @param certified the role has had all output up to this number, and none beyond */
@@ -80,6 +81,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** Each batch names the timeline of its last record. */
     public void nameTimelines(LongFunction<Timeline> ofSequence) {
         timelines = ofSequence;
+    }
+
+    /** The poisoned record at which trading is halted, or 0. */
+    public void tellWhereHalted(LongSupplier sequence) {
+        haltedAt = sequence;
     }
 
     public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
@@ -206,6 +212,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     boolean disksAreFull() {
         return disksAreFull.getAsBoolean();
+    }
+
+    long haltedAt() {
+        return haltedAt.getAsLong();
     }
 
     void handle(Question question) {

@@ -72,6 +72,7 @@ public final class ReplicaPair {
     private final OutputDecoder output = new OutputDecoder();
 
     private volatile List<String> served = List.of();
+    private volatile long haltedAt;
     private int nextReplica;
     private boolean started;
     private long position;
@@ -123,6 +124,8 @@ public final class ReplicaPair {
             acceptGap(nowNanos);
             replaceSources(nowNanos);
             publishServed();
+            long halt = Math.max(haltedAt, foremost().haltedAt());
+            haltedAt = halt > position ? halt : 0;
         }
         questions.review(nowNanos);
         third.poll(nowNanos);
@@ -181,6 +184,11 @@ public final class ReplicaPair {
     /** Whether the venue has halted for want of disk, by the word of the replica that is furthest ahead. */
     public boolean disksAreFull() {
         return foremost().saysThatDisksAreFull();
+    }
+
+    /** The poisoned record at which trading is halted, or 0. For any thread. */
+    public long haltedAt() {
+        return haltedAt;
     }
 
     /** How long the better link takes there and back, its queues included. It is very long if there is none. */

@@ -49,6 +49,7 @@ final class Source implements LinkHandler {
     private long roundTripNanos;
     private boolean riskIsBehind;
     private boolean disksAreFull;
+    private long haltedAt;
 
     Source(
             ReplicaPair pair,
@@ -93,6 +94,7 @@ final class Source implements LinkHandler {
             incoming.as(pong);
             riskIsBehind = pong.riskIsBehind() != 0;
             disksAreFull = pong.disksAreFull() != 0;
+            haltedAt = pong.haltedAt();
             return;
         }
         if (incoming.template() == OutputDecoder.TEMPLATE_ID) {
@@ -184,6 +186,10 @@ final class Source implements LinkHandler {
 
     boolean saysThatRiskIsBehind() {
         return isServing() && riskIsBehind;
+    }
+
+    long haltedAt() {
+        return haltedAt;
     }
 
     boolean saysThatDisksAreFull() {

@@ -1,4 +1,5 @@
 package meridian.replica;
+import meridian.protocol.sbe.RejectionVoteEncoder;
 
 import java.util.HexFormat;
 import java.util.List;
@@ -86,6 +87,10 @@ final class Announcer {
                 .wrapAndApplyHeader(buffer, 0, header)
                 .firstDivergentSequence(firstDivergentSequence)
                 .encodedLength());
+    }
+
+    void voteToReject(long sequence, long timelineId) {
+        send(new RejectionVoteEncoder().wrapAndApplyHeader(buffer, 0, header).recordSequence(sequence).timelineId(timelineId).encodedLength());
     }
 
     void markSnapshot(long previousMarker) {

@@ -1,4 +1,8 @@
 package meridian.replica;
+import java.util.HashSet;
+import java.util.TreeSet;
+import meridian.replica.poison.FailedRecord;
+import meridian.replica.poison.RecordGate;
 
 import java.util.function.IntPredicate;
 import meridian.core.Core;
@@ -42,6 +46,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private final Certifier certifier;
     private final ReadAhead readAhead;
     private final Foresight foresight;
+    private final RecordGate gate;
     private final ScrubPace scrubPace = new ScrubPace();
     private final TopWriter topWriter = new TopWriter();
     private final IntPredicate savesMarkerOf;
@@ -66,6 +71,11 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             CoreOutput output,
             IntPredicate savesMarkerOf,
             long nowNanos) {
+        this(saved, new RecordGate(saved.core(), new TreeSet<>(), new HashSet<>(), tail::timelineAt), nodeId, tail, output, savesMarkerOf, nowNanos);
+    }
+
+    Follower(SavedState saved, RecordGate gate, int nodeId, StreamTail tail, CoreOutput output, IntPredicate savesMarkerOf, long nowNanos) {
+        this.gate = gate;
         core = saved.core();
         start = saved.stamp();
         this.nodeId = nodeId;
@@ -102,6 +112,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     }
 
     int apply(long nowNanos) {
+        if (!gate.admits(core.sequence() + 1)) { return 0; }
         mayCutShort = !foresight.wanted();
         int records;
         try {
@@ -141,25 +152,24 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             DirectBuffer payload,
             int offset,
             int length) {
-        if (atMarker || (mayCutShort && output.hasEnoughForOneCycle())) {
+        if (cutShort || atMarker || (mayCutShort && output.hasEnoughForOneCycle()) || !gate.admits(sequence)) {
             cutShort = true;
             return;
         }
-        if (kind == RecordKind.REQUEST) {
-            accessWarnings.beforeRequest(sequence, timeNanos, writerId, payload, offset, length);
-        } else if (kind == RecordKind.LOGIN) {
-            accessWarnings.beforeLogin(sequence, timeNanos, payload, offset, length);
-        } else if (kind == RecordKind.SERVICE) {
-            accessWarnings.beforeService(sequence, timeNanos, writerId);
-        }
         try {
+            if (kind == RecordKind.REQUEST) {
+                accessWarnings.beforeRequest(sequence, timeNanos, writerId, payload, offset, length);
+            } else if (kind == RecordKind.LOGIN) {
+                accessWarnings.beforeLogin(sequence, timeNanos, payload, offset, length);
+            }
             core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
-        } catch (UnknownVersionException | DamagedStateException e) {
+        } catch (UnknownVersionException e) {
             throw e;
-        } catch (RuntimeException e) {
-            // The core is total, so this means that its memory is not what it wrote.
+        } catch (RuntimeException | StackOverflowError | AssertionError e) {
+            // Either its memory is not what it wrote, or the record is poisoned. A rebuild shows which.
             LOG.error("the core failed at {}", sequence, e);
-            throw new DamagedStateException("the core failed at " + sequence + ": " + e);
+            gate.onFailure(new FailedRecord(sequence, timeNanos, kind, writerId, FailedRecord.hexOf(payload, offset, length), e));
+            throw e instanceof DamagedStateException damage ? damage : new DamagedStateException("the core failed at " + sequence + ": " + e);
         }
         if (kind == RecordKind.SERVICE && writerId == 0) {
             standing.setTimelines(core.control().timelines()); // The sequencers write only to begin one.
@@ -170,13 +180,15 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             requests++;
             // Prices tick whether or not anybody is trading, and no trader waits for their outcomes.
             traded |= !isIndexPrice(payload, offset, length);
-        } else if (kind == RecordKind.SERVICE && writerId == nodeId) {
-            Echo.Announcement own = Echo.Announcement.in(timeNanos, payload, offset, length);
+        } else if (kind == RecordKind.SERVICE) {
+            gate.afterNodeRecord(sequence, writerId, payload, offset, length);
+            Echo.Announcement own = writerId == nodeId ? Echo.Announcement.in(timeNanos, payload, offset, length) : null;
             if (own != null) {
                 announcement = own;
             }
         }
         if (core.control().witnessesJustChanged()) {
+            gate.witnessesChanged(sequence, core.control().witnesses());
             certifier.witnessesChanged(sequence, core.control().witnesses());
         }
         if (core.control().isAtMarker()) {
@@ -241,6 +253,10 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     /** Until a record has followed on, the snapshot may be of another history, and its chain value is not to be told. */
     boolean hasJoinedTheStream() {
         return start.sequence() == 0 || applied() > start.sequence();
+    }
+
+    RecordGate gate() {
+        return gate;
     }
 
     Stamp start() {

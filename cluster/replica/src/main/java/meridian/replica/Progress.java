@@ -53,6 +53,11 @@ final class Progress {
         return reachedHead;
     }
 
+    /** The head is out of reach, and the records before the halt are still to be certified. */
+    void onHalted() {
+        reachedHead = true;
+    }
+
     boolean current(long nowNanos) {
         return everCertified && closeBehind && nowNanos - certifiedAtNanos < RECENT_NANOS;
     }

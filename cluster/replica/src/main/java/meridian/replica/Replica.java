@@ -1,4 +1,6 @@
 package meridian.replica;
+import meridian.core.view.NodeView;
+import meridian.replica.poison.PoisonWatch;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -57,7 +59,7 @@ public final class Replica implements Duty {
     private final Future<?> warmUp;
     private final long startNanos;
     private final StreamTail records; // For the core's thread.
-    private final RelayTail relays; // For attestations, and for judging files.
+    private final RelayTail relays; // For attestations and timelines, and for reading beyond a poisoned record.
     private final Ingress ingress;
     private final Mailbox mailbox;
     private final CoreOutput output;
@@ -72,6 +74,7 @@ public final class Replica implements Duty {
     private final SnapshotStore store;
     private final SnapshotLoader loader;
     private final Fencing fencing;
+    private final PoisonWatch poison;
     private final Snapshotting snapshotting; // Snapshotters only.
     private final SnapshotKeeper keeper;
     private final Saving saving;
@@ -143,6 +146,7 @@ public final class Replica implements Duty {
         memory = new CoreMemory(node);
         peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
+        poison = new PoisonWatch(node, relays);
         status = new ReplicaStatus(node);
         storage = new StorageWatch(node.admin());
         fencing = new Fencing(node, peers, announcer, status, mailbox);
@@ -191,6 +195,10 @@ public final class Replica implements Duty {
                 mailbox,
                 () -> running(follower),
                 snapshotting == null ? announcer::markSnapshot : snapshotting::wantMarkerAfter);
+        ReplicaActions.registerRejection(node.admin(), mailbox, sequence -> {
+            poison.promiseToReject(sequence);
+            announcer.voteToReject(sequence, relays.timelineAt(sequence));
+        });
     }
 
     @Override
@@ -287,6 +295,10 @@ public final class Replica implements Duty {
         if (agreement.awaitsWitnesses()) {
             idleNanos = IdlePace.napNanos(servesOrders, follower.quietNanos(nowNanos));
         }
+        if (poison.poll()) {
+            idleNanos = 0;
+            coreThread.wakeUp();
+        }
         if (saving.poll(nowNanos, follower, agreement)) {
             coreThread.wakeUp();
         }
@@ -338,8 +350,13 @@ public final class Replica implements Duty {
                         || follower.certifier().changePending())
                 && agreement.isStalled(nowNanos)
                 && !agreement.awaitsAnswers(nowNanos);
+        // A halted venue still owes the outcomes of the records before, and word of why there are no more.
+        long haltedAt = follower.certifier().witnessesAreAhead() ? 0 : poison.venueHaltedAt();
+        standing.setHaltedAt(haltedAt);
+if (haltedAt != 0) { agreement.progress().onHalted(); }
         if (!standing.live()) {
-            standing.setLive(warm && agreement.progress().current(nowNanos));
+            boolean servesTheHalt = haltedAt == standing.certified() + 1;
+            standing.setLive(warm && (agreement.progress().current(nowNanos) || servesTheHalt));
         } else if (stuck) {
             node.admin().event("stopped_serving", follower.applied(), "output could not be certified in time");
             standing.setLive(false);
@@ -373,7 +390,10 @@ public final class Replica implements Duty {
         }
         List<Integer> accusers = follower.certifier().majorityAgainst();
         long oldest = coreThread.oldest();
-        if (!accusers.isEmpty()) {
+        if (follower.gate().missedRejection() != 0) {
+            keeper.onFoundWrong();
+            rebuild("it has applied record " + follower.gate().missedRejection() + ", which is rejected", stopped -> {});
+        } else if (!accusers.isEmpty()) {
             keeper.onFoundWrong();
             fence("witnesses " + accusers + " agree on another hash", accusers);
         } else if (agreement.isWitness() && follower.certifier().disputed() && agreement.isStalled(nowNanos)) {
@@ -420,6 +440,7 @@ public final class Replica implements Duty {
         diskCheck.onLoaded();
         follower = new Follower(
                 state,
+                poison.gateFor(state.core(), records::timelineAt),
                 node.config().id(),
                 records,
                 output,
@@ -464,7 +485,12 @@ public final class Replica implements Duty {
                         snapshotting.abandon();
                     }
                     memory.onGivenUp(givenUp.core());
-                    whenStopped.accept(givenUp);
+                    NodeView announced = givenUp.summary().announced();
+                    if (poison.onCoreGivenUp(givenUp.applied(), announced != null && announced.incarnation() == node.incarnation())) {
+                        wantsCore = true; // This one will stop before the record.
+                    } else {
+                        whenStopped.accept(givenUp);
+                    }
                 }));
     }
 

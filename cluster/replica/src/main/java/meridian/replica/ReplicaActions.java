@@ -39,6 +39,16 @@ final class ReplicaActions {
                 }));
     }
 
+    static void registerRejection(Admin admin, Executor replicaThread, LongConsumer voteToReject) {
+        admin.action("reject-record", parameters -> on(replicaThread, () -> {
+            if (parameters.getOrDefault("reason", "").isBlank()) {
+                throw new IllegalArgumentException("give a reason, for the audit trail");
+            }
+            voteToReject.accept(number(parameters, "sequence", 0));
+            return Map.of();
+        }));
+    }
+
     static void registerFaults(Admin admin, Executor coreThread, Supplier<Core> core, List<RoleHost> roles) {
         admin.fault(
                 "corrupt",

@@ -70,4 +70,9 @@ public interface ReplicaContext {
     }
 
     History history();
+
+    /** The poisoned record at which trading is halted, or 0. */
+    default long haltedAt() {
+        return 0;
+    }
 }

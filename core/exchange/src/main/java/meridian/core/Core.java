@@ -1,4 +1,7 @@
 package meridian.core;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +44,8 @@ public final class Core extends ExchangeView implements RecordHandler {
     private final Requests requests;
     private final NodeRecords nodeRecords;
     private final TimelineChange timelineChange;
+    private final NavigableSet<Long> toReject = new TreeSet<>();
+    private long nextToReject;
     private MisplacedSwitch misplacedSwitch;
 
     public Core(OutputHandler handler) {
@@ -90,6 +95,15 @@ public final class Core extends ExchangeView implements RecordHandler {
         recentStarts().onTimePassed(gapNanos, timeNanos);
         input.load(kind, writerId, payload, offset, length);
         input.begin(chain);
+if (sequence == nextToReject) { passOver(kind, writerId); } else { dispatch(kind, writerId); }
+        if (misplacedSwitch != null) {
+            misplacedSwitch.afterRecord();
+        }
+        state.venue.finishRecord();
+        chain.extend(stateHash());
+    }
+
+    private void dispatch(RecordKind kind, int writerId) {
         switch (kind) {
             case REQUEST -> requests.onRequest(writerId);
             case LOGIN -> nodeRecords.onLogin(writerId);
@@ -97,11 +111,20 @@ public final class Core extends ExchangeView implements RecordHandler {
             case SERVICE -> onService(writerId);
             case TICK -> trading.onTick();
         }
-        if (misplacedSwitch != null) {
-            misplacedSwitch.afterRecord();
+}
+
+    /** When this later record comes, nothing will read it: only its time passes, and a request gets its outcome. */
+    public void reject(long sequence) {
+        toReject.add(sequence);
+        nextToReject = Objects.requireNonNullElse(toReject.higher(sequence()), 0L);
+    }
+
+    private void passOver(RecordKind kind, int writerId) {
+        state.rejectedRecords.add(nextToReject);
+        nextToReject = Objects.requireNonNullElse(toReject.higher(nextToReject), 0L);
+        if (kind == RecordKind.REQUEST) {
+            requests.rejectUnread(writerId);
         }
-        state.venue.finishRecord();
-        chain.extend(stateHash());
     }
 
     private void onService(int writerId) {

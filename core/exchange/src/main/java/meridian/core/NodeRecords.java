@@ -1,4 +1,5 @@
 package meridian.core;
+import meridian.protocol.sbe.RejectionVoteDecoder;
 
 import meridian.core.admin.Administration;
 import meridian.core.state.Nodes;
@@ -102,8 +103,8 @@ final class NodeRecords {
             admin.firms().onLogon(clearingLogon);
         } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.BLOCK_LENGTH)) {
             admin.firms().onResume(clearingResume);
-        } else if (!input.isWhole(NodeActionDecoder.TEMPLATE_ID, NodeActionDecoder.BLOCK_LENGTH)) {
-            refuse(); // An action is only there to be read by people.
+        } else if (!input.isWhole(NodeActionDecoder.TEMPLATE_ID, NodeActionDecoder.BLOCK_LENGTH) && !input.isWhole(RejectionVoteDecoder.TEMPLATE_ID, RejectionVoteDecoder.BLOCK_LENGTH)) {
+            refuse(); // An action is there for people, and a vote for whoever drives the core.
         }
     }
 

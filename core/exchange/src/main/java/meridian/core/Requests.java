@@ -138,6 +138,13 @@ final class Requests {
         session.countRequest();
     }
 
+    void rejectUnread(int sessionId) {
+        if (session.find(sessionId)) {
+            responses.rejected(session, session.nextClientOrderId(), RejectReason.RejectedByOperator, 0);
+            session.countRequest();
+        }
+    }
+
     /** Every request is paid for, whatever becomes of it, except that a trader can always cancel what is open. */
     private RejectReason admit(long clientOrderId) {
         if (session.isDisabled() || session.isLocked()) {

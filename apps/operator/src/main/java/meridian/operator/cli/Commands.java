@@ -1,4 +1,5 @@
 package meridian.operator.cli;
+import meridian.operator.cli.nodes.RejectRecordCommand;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +107,7 @@ public final class Commands {
                             UpgradeCommands.Snapshot.class,
                             WitnessCommand.class,
                             AcceptStateCommand.class,
+RejectRecordCommand.class,
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
                             SequencerCommands.AcceptTime.class,

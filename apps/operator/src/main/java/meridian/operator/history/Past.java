@@ -1,4 +1,6 @@
 package meridian.operator.history;
+import meridian.protocol.RecordKind;
+import meridian.replica.poison.Votes;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -179,8 +181,24 @@ public final class Past implements AutoCloseable {
                 .map(SavedState::core)
                 .findFirst()
                 .orElseGet(() -> new Core(outputs));
+        rejectedRecords(core.sequence()).forEach(core::reject);
         read(core.sequence() + 1, sequence, core);
         return core;
+    }
+
+    /** The votes that reject a record come after it, so a replay goes by what the replicas have found. */
+    private List<Long> rejectedRecords(long afterSequence) {
+        List<NodeStatus> replicas = cluster.statuses(cluster.config().replicas());
+        List<Long> known = replicas.stream().flatMap(status -> status.texts("rejected_records").stream()).map(Long::valueOf).toList();
+        if (replicas.stream().noneMatch(status -> status.ready() || status.number("halted_at") > 0)) {
+            read(afterSequence + 1, head(), (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+                long subject = kind == RecordKind.SERVICE ? Votes.subjectOf(payload, offset, length) : Votes.NONE;
+                if (subject > afterSequence && !known.contains(subject)) {
+                    throw new OperatorException("record " + subject + " may have been rejected, and no replica is ready to say");
+                }
+            });
+        }
+        return known;
     }
 
     /** History is wanted most when a machine has been lost, and any one holder will do. */

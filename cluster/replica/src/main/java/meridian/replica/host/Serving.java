@@ -218,6 +218,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
+    public long haltedAt() {
+        return standing.haltedAt();
+    }
+
+    @Override
     public History history() {
         return this;
     }

@@ -20,6 +20,7 @@ public final class Standing {
     private volatile boolean riskBehind;
     private volatile List<Timeline> timelines = List.of();
     private volatile boolean disksFull;
+    private volatile long haltedAt;
     private volatile RuntimeException failure;
 
     public Standing(long sequence, long timeNanos) {
@@ -120,6 +121,14 @@ public final class Standing {
 
     boolean riskIsBehind() {
         return riskBehind;
+    }
+
+    public void setHaltedAt(long sequence) {
+        haltedAt = sequence;
+    }
+
+    long haltedAt() {
+        return haltedAt;
     }
 
     /** Null while all is well. */

@@ -59,6 +59,7 @@ public final class FrontEnds {
         passwords = new PasswordChecks(task -> replica.node().background().execute(task), outlets::post);
         guesses = new GuessLines(replica.node().cluster().get(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT));
         outlets.nameTimelines(replica::timelineOf);
+        outlets.tellWhereHalted(replica::haltedAt);
         outlets.beginCyclesWith(guesses::poll);
     }
 

@@ -8,6 +8,7 @@ import meridian.protocol.version.KnownVersions;
 public final class State {
     public final Store store = new Store();
     public final Version version;
+    public final RejectedRecords rejectedRecords;
     public final Venue venue = new Venue(store);
     public final Nodes nodes = store.add(new Nodes(store));
     public final Fences fences = store.add(new Fences(store));
@@ -54,5 +55,6 @@ public final class State {
 
     public State(ClusterVersions known) {
         version = store.add(new Version(store, known));
+        rejectedRecords = store.add(new RejectedRecords(store));
     }
 }

@@ -1,4 +1,5 @@
 package meridian.core.view;
+import meridian.core.state.RejectedRecords;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class ControlView {
     private final Nodes nodes;
     private final Fences fences;
     private final Timelines timelines;
+    private final RejectedRecords rejectedRecords;
     private final Storage storage;
     private final Instruments instruments;
 
@@ -32,6 +34,7 @@ public final class ControlView {
         this.nodes = state.nodes;
         this.fences = state.fences;
         this.timelines = state.timelines;
+        this.rejectedRecords = state.rejectedRecords;
         this.storage = state.storage;
         this.instruments = state.instruments;
     }
@@ -56,6 +59,11 @@ public final class ControlView {
                         timelines.firstSequence(number),
                         timelines.startedNanos(number)))
                 .toList();
+    }
+
+    /** The numbers of the records that were rejected unapplied, ascending. */
+    public long[] rejectedRecords() {
+        return rejectedRecords.all();
     }
 
     public VersionView version() {

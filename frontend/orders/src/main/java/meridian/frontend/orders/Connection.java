@@ -47,6 +47,7 @@ final class Connection {
 
     private boolean paused;
     private boolean toldUnavailable;
+    private long toldHaltedAt;
     /** Null unless the client has been told to ask the others, and not yet that all is well again. */
     private Notice toldToAskOthers;
     /** What a client that has asked, before logging in, was last told of this front end. */
@@ -258,6 +259,13 @@ final class Connection {
             heartbeat(nowNanos);
         } else if (toldScout != null) {
             updateScout();
+        }
+    }
+
+    void reportHalt(long haltedAt) {
+        if (toldUnavailable && haltedAt > toldHaltedAt) {
+            toldHaltedAt = haltedAt;
+            tell(Code.HALTED, haltedAt, "trading is halted until an operator acts; requests are pending, not rejected");
         }
     }
 

@@ -220,6 +220,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private void visit(Connection connection) {
         boolean unavailable = health.venueUnavailable() || (connection.accepted() && intake.isClosedTo(connection));
         connection.visit(connections.nowNanos(), unavailable, askOthers);
+        connection.reportHalt(replicas.haltedAt());
         Drain draining = shedding != null ? shedding : drain;
         if (draining != null) {
             draining.visit(connection, connections.nowNanos());

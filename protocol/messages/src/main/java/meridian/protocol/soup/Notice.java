@@ -24,6 +24,8 @@ public record Notice(Code code, long number, String text) {
          * front end is not prompt, and the number is about how many milliseconds its outcomes take, or 0 if it gives none.
          */
         UNAVAILABLE,
+        /** Follows {@code UNAVAILABLE} when no replica can apply the record with this number. Trading waits for an operator. */
+        HALTED,
         /** The trouble may be this front end's alone, and it cannot find out. Stay connected, and ask the others. */
         ASK_OTHERS,
         AVAILABLE,

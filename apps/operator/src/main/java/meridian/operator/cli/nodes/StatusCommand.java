@@ -77,8 +77,16 @@ public final class StatusCommand extends ClusterCommand {
                     "The disk is full at %s.%nSequencers, relays and snapshotters stop without room: see docs/runbooks/full-disk.md.%n",
                     full.stream().map(NodeStatus::name).collect(Collectors.joining(", ")));
         }
+        warnOfHalt(statuses, out);
         warnOfShortDisks(statuses, out);
         warnOfSmallHeaps(statuses, out);
+    }
+
+    private static void warnOfHalt(List<NodeStatus> statuses, PrintWriter out) {
+        statuses.stream().mapToLong(status -> status.number("halted_at")).filter(sequence -> sequence > 0).max().ifPresent(sequence -> out.printf(
+                "%s halted at record %d: see docs/runbooks/poisoned-record.md.%n",
+                statuses.stream().anyMatch(status -> status.number("certified") >= sequence) ? "Some replicas are" : "Trading is",
+                sequence));
     }
 
     private static void warnOfShortDisks(List<NodeStatus> statuses, PrintWriter out) {

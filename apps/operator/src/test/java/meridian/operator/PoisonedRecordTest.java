@@ -1,0 +1,165 @@
+package meridian.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.client.Order;
+import meridian.client.RejectedException;
+import meridian.client.Response;
+import meridian.client.TraderClient;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.upgrade.RollingUpgrade;
+import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeRole;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Directories;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.replica.snapshot.SnapshotStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static meridian.operator.SteadyTrading.whileBobTrades;
+import java.util.concurrent.TimeUnit;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Follows docs/runbooks/poisoned-record.md on real processes. */
+class PoisonedRecordTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Order FATAL = Order.limit(1, Side.Buy, 5_900_000, PlantedBug.FATAL_QUANTITY);
+
+    private Distribution faulty;
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void start(@TempDir Path directory, @TempDir Path classes) throws IOException {
+        faulty = PlantedBug.buildIn(classes);
+        ClusterLayout layout = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 3)
+                .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 1)
+                .nodes(Set.of(NodeRole.ORDERS, NodeRole.QUERIES), 1);
+        cluster = LocalCluster.create(layout, node -> Launch.supervised().with(faulty).withFlags("-XX:TieredStopAtLevel=1"));
+        cluster.form(Set.of());
+        cluster.awaitReady(Duration.ofMinutes(3));
+        ExampleVenue.seed(cluster.venue());
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void anOperatorRejectsEachRecordAndEveryReplayAgrees() {
+        whileBobTrades(cluster, () -> {
+            try (TraderClient alice = cluster.venue().as(ExampleVenue.ALICE).trader(response -> {})) {
+                List<CompletableFuture<?>> orders = List.of(alice.place(FATAL), alice.place(FATAL));
+                long first = awaitHaltAfter(0);
+                Await.until("the front end to say so", PATIENCE, () -> Await.unless(
+                        meridian("status").contains("trading is halted at record " + first), "it does not"));
+                assertThat(meridian("status")).contains(
+                        "record " + first + ", a request of session 11, throws java.lang.ArithmeticException: planted",
+                        "Trading is halted at record " + first);
+                assertThat(cluster.cluster().node("matching-1").directory().resolve("poisoned")).isDirectoryContaining("glob:**.txt");
+                assertThat(reject(first - 1)).contains("nothing was done", "it is not halted at");
+
+                restart(cluster.config().replicas(), faulty);
+                awaitHaltAfter(0);
+                assertThat(reject(first)).contains("is rejected");
+                assertThat(reject(awaitHaltAfter(first))).contains("is rejected");
+
+                assertThat(orders).allSatisfy(order -> assertThat(order).failsWithin(PATIENCE).withThrowableThat()
+                        .withMessageContaining("RejectedByOperator"));
+                cluster.awaitReady(PATIENCE);
+            }
+        });
+        expectAgreementWithAReplay();
+
+        // These do not throw, and have no files that would warn them.
+        List<NodeConfig> replicas = cluster.config().replicas();
+        replicas.forEach(node -> cluster.process(node.name()).kill());
+        replicas.forEach(node -> cluster.wipe(node.name()));
+        restart(replicas, Distribution.current());
+        cluster.awaitReady(PATIENCE);
+        assertThat(meridian("account")).contains(" 0 open orders");
+        expectAgreementWithAReplay();
+    }
+
+    @Test
+    void aMendedBinaryAppliesTheRecordWhichThenCannotBeRejected() {
+        whileBobTrades(cluster, () -> {
+            try (TraderClient alice = cluster.venue().as(ExampleVenue.ALICE).trader(response -> {})) {
+                CompletableFuture<?> order = alice.place(FATAL);
+                awaitHaltAfter(0);
+
+                restart(cluster.config().replicas(), Distribution.current());
+
+                assertThat(order).succeedsWithin(PATIENCE);
+                cluster.awaitReady(PATIENCE);
+            }
+        });
+        expectAgreementWithAReplay();
+
+        restart(cluster.config().replicas(), faulty);
+        assertThat(reject(awaitHaltAfter(0))).contains("nothing was done", "been certified");
+    }
+
+    private long awaitHaltAfter(long sequence) {
+        return Await.found("every replica to halt", PATIENCE, "some have not", () -> {
+            List<Long> halts = cluster.cluster().statuses(cluster.config().replicas()).stream()
+                    .map(status -> status.text("objection_to_rejecting").contains("still reading") ? 0 : status.number("halted_at"))
+                    .distinct()
+                    .toList();
+            return halts.stream().filter(halt -> halts.size() == 1 && halt > sequence).findAny();
+        });
+    }
+
+    private void restart(List<NodeConfig> nodes, Distribution build) {
+        nodes.forEach(node -> cluster.process(node.name()).kill());
+        nodes.forEach(node -> cluster.start(node.name(), build));
+    }
+
+    private void expectAgreementWithAReplay() {
+        assertThat(meridian("hashes --replay")).contains("(replayed here)", "all that answered agree");
+    }
+
+    private String reject(long sequence) {
+        return meridian("reject-record " + sequence + " --reason planted");
+    }
+
+    private String meridian(String command) {
+        return Shell.on(cluster.directory(), command).output();
+    }
+}

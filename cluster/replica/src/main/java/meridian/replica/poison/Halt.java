@@ -1,0 +1,72 @@
+package meridian.replica.poison;
+import meridian.protocol.RecordKind;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.RiskAliveDecoder;
+import meridian.stream.StreamTail;
+import org.agrona.DirectBuffer;
+
+/** Reads on beyond the record before which the core stands, for the votes that reject it. */
+final class Halt implements RecordHandler {
+    private static final int RECORDS_PER_CYCLE = 65_536;
+
+    private final long sequence;
+    private final long timeNanos;
+    private final StreamTail tail;
+    private final Votes votes;
+    private final RiskAliveDecoder riskAlive = new RiskAliveDecoder();
+    private boolean hasReadToTheEnd;
+    private boolean rejected;
+    private boolean passedByOthers;
+
+    Halt(long sequence, long timeNanos, int[] witnesses, StreamTail tail) {
+        this.sequence = sequence;
+        this.timeNanos = timeNanos;
+        this.tail = tail;
+        votes = new Votes(sequence - 1, witnesses, tail::timelineAt);
+        tail.seek(sequence + 1);
+    }
+
+    /** Returns whether there is more to read at once. */
+    boolean poll() {
+        boolean more = tail.poll(this, RECORDS_PER_CYCLE) == RECORDS_PER_CYCLE;
+        hasReadToTheEnd |= !more;
+        return more;
+    }
+
+    @Override
+    public void onRecord(long later, long laterNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+        if (kind == RecordKind.SERVICE) {
+            rejected |= votes.count(later, writerId, payload, offset, length) == sequence;
+            passedByOthers |= seenByRisk(payload, offset, length) > timeNanos;
+        }
+    }
+
+    /** A risk replica speaks only of states that are certified. */
+    private long seenByRisk(DirectBuffer payload, int offset, int length) {
+        if (length < Envelope.HEADER_BYTES + RiskAliveDecoder.BLOCK_LENGTH
+                || Envelope.templateId(payload, offset) != RiskAliveDecoder.TEMPLATE_ID) {
+            return 0;
+        }
+        return riskAlive
+                .wrap(payload, offset + Envelope.HEADER_BYTES, RiskAliveDecoder.BLOCK_LENGTH, RiskAliveDecoder.SCHEMA_VERSION)
+                .seenTime();
+    }
+
+    long sequence() {
+        return sequence;
+    }
+
+    boolean hasReadToTheEnd() {
+        return hasReadToTheEnd;
+    }
+
+    boolean isRejected() {
+        return rejected;
+    }
+
+    /** Whether the sequence shows that the venue has gone beyond the record. */
+    boolean isPassedByOthers() {
+        return passedByOthers;
+    }
+}
