@@ -1,4 +1,7 @@
 package meridian.operator.cluster;
+import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.File;
@@ -49,6 +52,9 @@ public final class ActionCopies {
 
     private static final int MOST_IN_THE_SAME_WORDS = 16;
 
+    private record Offer(Supplier<Optional<NodeConfig>> keeper, Note note, Consumer<NodeConfig> onKept) {}
+
+    private final Map<Integer, Deque<Offer>> backlogs = new HashMap<>();
     private final LiveNode node;
     private final ActionRecorder recorder;
     private final Path directory;
@@ -106,11 +112,11 @@ public final class ActionCopies {
         List<CompletableFuture<Void>> tries = new ArrayList<>();
         cluster.nodes().stream()
                 .filter(this::mayKeep)
-                .forEach(keeper -> tries.add(leaveWith(() -> cluster.node(keeper.id()), note, onKept)));
+                .forEach(keeper -> tries.add(leaveWith(keeper.id(), new Offer(() -> cluster.node(keeper.id()), note, onKept))));
         // If all the others have moved, the action that says so must still be possible.
         keepers.stream()
                 .filter(keeper -> !cluster.nodes().contains(keeper))
-                .forEach(moved -> tries.add(leaveWith(() -> Optional.of(moved), note, onKept)));
+                .forEach(moved -> tries.add(leaveWith(moved.id(), new Offer(() -> Optional.of(moved), note, onKept))));
         await(CompletableFuture.allOf(tries.toArray(CompletableFuture[]::new)), COPY_PATIENCE_MILLIS);
         if (!keepers.isEmpty()) {
             await(safe, LAST_PATIENCE_MILLIS);
@@ -135,19 +141,54 @@ public final class ActionCopies {
     }
 
     /** Completes after the first try. Further tries follow for as long as the note is not sequenced. */
-    private CompletableFuture<Void> leaveWith(
-            Supplier<Optional<NodeConfig>> whereItIs, Note note, Consumer<NodeConfig> onKept) {
+    private CompletableFuture<Void> leaveWith(int keeperId, Offer offer) {
         return CompletableFuture.runAsync(
                 () -> {
-                    if (!note.sequenced().isDone()) {
-                        Optional<NodeConfig> keeper = whereItIs.get();
-                        tell(keeper, KEEP, note.message())
-                                .ifPresentOrElse(
-                                        kept -> keeper.ifPresent(onKept),
-                                        () -> afterARound(() -> leaveWith(whereItIs, note, onKept)));
+                    if (!make(offer)) {
+                        defer(keeperId, offer);
                     }
                 },
                 node.background());
+    }
+
+    /** Returns whether it need not be made again. */
+    private boolean make(Offer offer) {
+        if (offer.note().sequenced().isDone()) {
+            return true;
+        }
+        Optional<NodeConfig> keeper = offer.keeper().get();
+        boolean kept = tell(keeper, KEEP, offer.note().message()).isPresent();
+        if (kept) {
+            keeper.ifPresent(offer.onKept());
+        }
+        return kept;
+    }
+
+    private synchronized void defer(int keeperId, Offer offer) {
+        if (!backlogs.containsKey(keeperId)) {
+            backlogs.put(keeperId, new ArrayDeque<>());
+            afterARound(() -> offerBacklog(keeperId));
+        }
+        backlogs.get(keeperId).push(offer);
+    }
+
+    /** The newest goes first, since its action may be waiting. A round ends at the first refusal. */
+    private void offerBacklog(int keeperId) {
+        for (Offer offer = nextFor(keeperId, null); offer != null; offer = nextFor(keeperId, offer)) {
+            if (!make(offer)) {
+                afterARound(() -> offerBacklog(keeperId));
+                return;
+            }
+        }
+    }
+
+    private synchronized Offer nextFor(int keeperId, Offer made) {
+        Deque<Offer> backlog = backlogs.get(keeperId);
+        backlog.remove(made);
+        if (backlog.isEmpty()) {
+            backlogs.remove(keeperId);
+        }
+        return backlog.peek();
     }
 
     private Object takeBack(String keeper, Map<String, String> parameters) {

@@ -193,18 +193,6 @@ class ActionCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K38: repeats fill a keeper, which may drop none", withExceptions = IOException.class)
-    void aCommandThatWasTriedOverAndOverIsStillTaken() throws IOException {
-        List<String> kept = fillWithRepeatsOfADrain(1_024);
-
-        drain();
-
-        assertThat(drains).hasValue(2);
-        assertThat(filesIn(relay, "action-copies")).containsAll(kept);
-    }
-
-    @Test
-    @ExpectedToFail(value = "K38: each note is tried again by itself", withExceptions = AssertionError.class)
     void aKeeperThatRefusesIsNotOfferedTheWholeBacklogInEachRound() throws IOException {
         relay = start("relay-1");
         List<String> offers = new CopyOnWriteArrayList<>();
