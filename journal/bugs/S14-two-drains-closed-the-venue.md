@@ -1,6 +1,6 @@
 # S14: Two `drain` commands at once closed the venue, and left it closed
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer of security and the operator's tools, at c2afe8e.
 
@@ -55,6 +55,8 @@ The others are told all at once, and one that fails, or takes 10 s, counts as si
 
 A tester of that fix found that `drain --undo` called a front end back in service although it had refused the withdrawal, and stayed closed. The command now fails then: `aFrontEndThatStaysClosedIsNotSaidToBeBackInService` failed first.
 
-## Still open
+## The last part
 
-A claim that has ended counts again at a node that was silent then, if every node that saw it end has restarted or is silent. The next `drain` is then refused, and says what to do. `DrainedMemberTest.aClaimStaysEndedAlthoughAllWhoSawItEndHaveRestarted` is expected to fail.
+A claim that had ended counted again at a node that was silent then, once all who saw it end had restarted. Each node now keeps the last 64 ended claims on its disk. `DrainedMemberTest.aClaimStaysEndedAlthoughAllWhoSawItEndHaveRestarted` failed before.
+
+We chose that over putting claims in the sequence. No claim could then be ended without a quorum and a live replica, so a drained front end could not be reopened in an outage.

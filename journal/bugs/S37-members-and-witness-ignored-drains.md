@@ -1,6 +1,6 @@
 # S37: `members` and `witness` counted on nodes that had been drained
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the operator's tools, on real processes for `members`, and by reading for `witness`.
 
@@ -26,6 +26,9 @@ Both look and then act, and leave no claim of their own, which an interrupted co
 
 Both commands ask every node, which takes 2 s more while one is paused. Sequencers have the gauge `members_changing`.
 
-## Still open
+## The last part
 
-A `drain` that falls between the check of `members` or `witness` and its change is judged by the old set, so stopping that node can pause the venue until it is back. `DrainedMemberTest.norIfTheyAreDrainedBetweenTheCheckAndTheChange` shows it for `members`, and is expected to fail.
+A `drain` between the check and the change was judged by the old set. Both commands now give notice first (`QuorumChange`), and no drain succeeds while a node shows one. A notice lapses after a minute, which answers the objection above.
+A command that is suspended for longer than that between its check and its change is not covered.
+
+The test used to expect that the change would be refused. It now expects that the drains are, and is `DrainedMemberTest.norCanTheyBeDrainedBetweenTheCheckAndTheChange`. Both drains succeeded before.

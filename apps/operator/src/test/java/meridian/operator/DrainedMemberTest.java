@@ -52,8 +52,7 @@ class DrainedMemberTest {
     }
 
     @Test
-    @ExpectedToFail(value = "S37: a drain after the check is not seen", withExceptions = AssertionError.class)
-    void norIfTheyAreDrainedBetweenTheCheckAndTheChange(@TempDir Path directory) throws IOException {
+    void norCanTheyBeDrainedBetweenTheCheckAndTheChange(@TempDir Path directory) throws IOException {
         try (LocalCluster local = sequencers(directory, 5)) {
             Cluster cluster = local.cluster();
             NodeConfig leader = cluster.awaitLeader(PATIENCE).node();
@@ -64,13 +63,13 @@ class DrainedMemberTest {
                     .toList();
             String members = leader.name() + "," + String.join(",", drained);
             List<Shell.Result> drains = new CopyOnWriteArrayList<>();
-            // It passes everything on to the leader, but holds the change back until both have been drained.
+            // It stands in for the leader, and holds the change back until both drains have been tried.
             HttpServer between = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
             between.createContext("/", exchange -> {
                 try (exchange) {
-                    boolean isChange = exchange.getRequestMethod().equals("POST");
+                    boolean isChange = exchange.getRequestURI().getPath().endsWith("/members");
                     if (isChange && drains.isEmpty()) {
-                        drained.forEach(name -> drains.add(Shell.on(directory, "drain " + name)));
+                        drained.forEach(name -> drains.add(Shell.on(directory, "drain " + name + " --timeout 1")));
                     }
                     JsonNode answer = isChange
                             ? cluster.action(leader, "members", Map.of("set", members))
@@ -84,8 +83,11 @@ class DrainedMemberTest {
                 Shell.Result change =
                         Shell.on(fileWith(local, leader, between.getAddress().getPort()), "members --set " + members);
 
-                assertThat(drains).extracting(Shell.Result::status).containsExactly(0, 0);
-                assertThat(change.output()).contains("has been drained");
+                assertThat(drains).hasSize(2).allSatisfy(drain -> {
+                    assertThat(drain.status()).isNotZero();
+                    assertThat(drain.output()).contains("are being changed");
+                });
+                assertThat(change.status()).as(change.output()).isZero();
             } finally {
                 between.stop(0);
             }
@@ -93,7 +95,6 @@ class DrainedMemberTest {
     }
 
     @Test
-    @ExpectedToFail(value = "S14: a restart forgets which claims have ended", withExceptions = AssertionError.class)
     void aClaimStaysEndedAlthoughAllWhoSawItEndHaveRestarted(@TempDir Path directory) throws IOException {
         try (LocalCluster cluster = sequencers(directory, 3)) {
             Shell.succeed(directory, "drain sequencer-1");

@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.disk.SharedDisk;
 
-/** Who has claimed this node, for its next process to know. A node is often drained because of its disk, so nobody waits long for it. */
+/** The names of some claims, for this node's next process to know. A node is often drained because of its disk, so nobody waits long for it. */
 final class ClaimFile {
     private static final long PATIENCE_MILLIS = 1_000;
 
@@ -20,8 +20,8 @@ final class ClaimFile {
     private final Executor background;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
-    ClaimFile(Path directory, Executor background) {
-        file = directory.resolve("drained");
+    ClaimFile(Path file, Executor background) {
+        this.file = file;
         this.background = background;
     }
 

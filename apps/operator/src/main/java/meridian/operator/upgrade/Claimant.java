@@ -99,7 +99,7 @@ record Claimant(Cluster cluster) {
         return answers.stream().map(CompletableFuture::join).toList().contains(true);
     }
 
-    private CompletableFuture<Boolean> tell(NodeConfig node, String action, Map<String, String> parameters) {
+    CompletableFuture<Boolean> tell(NodeConfig node, String action, Map<String, String> parameters) {
         return CompletableFuture.runAsync(() -> cluster.action(node, action, parameters), TELLING)
                 .handle((done, failure) -> failure == null)
                 .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);

@@ -49,7 +49,7 @@ public final class StopClaims {
     /** By each node's name, this one's included, who has a claim on it. */
     static final String CLAIMANTS = "stop_claimants";
 
-    /** The names of the last claims that this process was told to withdraw. */
+    /** The names of the last claims that this node was told to withdraw. */
     static final String ENDED = "ended_stop_claims";
 
     private static final String RESTARTED = "restarted_since_claimed";
@@ -61,6 +61,7 @@ public final class StopClaims {
 
     private final String name;
     private final ClaimFile file;
+    private final ClaimFile endedFile;
     /** Those of earlier processes date from the start of this one. */
     private final List<Claim> onItself = new ArrayList<>();
 
@@ -70,13 +71,16 @@ public final class StopClaims {
 
     private StopClaims(Node node) {
         name = node.config().name();
-        file = new ClaimFile(node.config().directory(), node.background());
+        file = new ClaimFile(node.config().directory().resolve("drained"), node.background());
+endedFile = new ClaimFile(node.config().directory().resolve("drains-ended"), node.background());
+ended.addAll(endedFile.read());
         file.read().forEach(by -> onItself.add(new Claim(name, by, startNanos)));
     }
 
     public static void serve(Node node) {
         StopClaims claims = new StopClaims(node);
         Admin admin = node.admin();
+        QuorumChange.serve(admin);
         admin.fact(FACT, claims::any);
         admin.fact(RESTARTED, claims::areAllEarlier);
         admin.action(CLAIM, claims::claim);
@@ -191,7 +195,7 @@ public final class StopClaims {
     }
 
     private Object withdraw(Map<String, String> parameters) {
-        change(() -> end(nameIn(parameters), onItself)).join();
+        change(() -> end(nameIn(parameters), onItself)).thenCombine(saveEnded(), Boolean::logicalAnd).join();
         return Map.of(FACT, any(), RESTARTED, areAllEarlier());
     }
 
@@ -223,12 +227,17 @@ public final class StopClaims {
         return agesByNode();
     }
 
-    private synchronized Object withdrawAnother(Map<String, String> parameters) {
+    private Object withdrawAnother(Map<String, String> parameters) {
         end(nameIn(parameters), onOthers);
+        saveEnded().join();
         return agesByNode();
     }
 
-    private void end(String by, Collection<Claim> among) {
+    private synchronized CompletableFuture<Boolean> saveEnded() {
+        return endedFile.write(ended());
+    }
+
+    private synchronized void end(String by, Collection<Claim> among) {
         among.removeIf(claim -> claim.by().equals(by));
         if (ended.size() == MOST_ENDED_KEPT) {
             ended.removeFirst();

@@ -26,6 +26,9 @@ public record StopSafety(List<NodeStatus> statuses) {
                         witnesses(),
                         NodeStatus.witnessIds(statuses).size(),
                         lost))
+                .or(() -> Await.unless(
+                        statuses.stream().noneMatch(status -> status.json().path(QuorumChange.FACT).asBoolean()),
+                        "the members or the witnesses are being changed"))
                 .or(() -> whyARoleEnds(lost))
                 .or(() -> whyNoSnapshotIsLeft(lost))
                 .or(() -> whySessionsHaveNoPlace(lost))

@@ -1,4 +1,6 @@
 package meridian.operator.cli.nodes;
+import meridian.platform.NodeRole;
+import meridian.operator.upgrade.QuorumChange;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
@@ -62,7 +64,7 @@ public final class SequencerCommands {
         public Integer call() {
             Cluster cluster = target.cluster();
             NodeStatus leader = cluster.awaitLeader(ELECTION_PATIENCE);
-            NodeStatus answer = members == null ? leader : change(cluster, leader);
+            NodeStatus answer = members == null ? leader : QuorumChange.during(cluster, NodeRole.SEQUENCER, () -> change(cluster, leader));
             out().println("Members: " + String.join(", ", answer.texts("members")));
             return 0;
         }

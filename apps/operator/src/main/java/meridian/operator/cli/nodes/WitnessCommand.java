@@ -1,4 +1,5 @@
 package meridian.operator.cli.nodes;
+import meridian.operator.upgrade.QuorumChange;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +52,8 @@ public final class WitnessCommand extends OperatorCommand {
         }
         requireEnoughLeft(witnesses, changes);
         for (Change change : changes) {
-            witnesses = apply(witnesses, change);
+            List<Integer> before = witnesses;
+witnesses = QuorumChange.during(cluster, NodeRole.MATCHING, () -> apply(before, change));
         }
         List<String> names = witnessIds().stream()
                 .map(id -> cluster.config().node(id).map(NodeConfig::name).orElse("node " + id))
