@@ -71,6 +71,11 @@ class LiveUpgradeTest {
             int replaced = new RollingUpgrade(cluster, Distribution.current(), line -> {}).run();
             assertThat(replaced).isEqualTo(cluster.config().nodes().size() - 1);
         });
+        cluster.process(leftStopped).stop();
+        cluster.start(leftStopped);
+        assertThat(new RollingUpgrade(cluster, Distribution.current(), line -> {}).run())
+                .as("replaced, when one node has the build but is not ready")
+                .isZero();
         assertThat(cluster.cluster().statuses(cluster.config().nodes())).allSatisfy(status -> {
             assertThat(status.text("build")).isEqualTo(Distribution.current().buildId());
             assertThat(status.json().path("fences")).isEmpty();

@@ -91,10 +91,11 @@ public final class RollingUpgrade {
             snapshotPastLastSwitch();
         }
         List<NodeConfig> waiting = new ArrayList<>(plan);
+        int replaced = 0;
         for (int done = 0; !waiting.isEmpty(); ) {
             long startNanos = System.nanoTime();
             List<NodeConfig> group = maintenance.safety().nextToStop(waiting, SPARES_ALONGSIDE);
-            replace(group);
+            replaced += replace(group);
             maintenance.endClaimsBy(StopClaims.UPGRADE);
             waiting.removeAll(group);
             for (NodeConfig node : group) {
@@ -103,7 +104,7 @@ public final class RollingUpgrade {
                                 ++done, plan.size(), node.name(), targetBuild, (System.nanoTime() - startNanos) / 1e9));
             }
         }
-        return plan.size();
+        return replaced;
     }
 
     /** Nodes in trouble go first, since the others cannot stop without them. The leader goes last: one handover. */
@@ -139,7 +140,8 @@ public final class RollingUpgrade {
         }
     }
 
-    private void replace(List<NodeConfig> group) {
+    /** Returns how many it restarted. One that has the build already, and merely was not ready, is only awaited. */
+    private int replace(List<NodeConfig> group) {
         Map<NodeConfig, Distribution> before = new LinkedHashMap<>();
         for (NodeConfig node : group) {
             LocalProcess process = local.process(node.name());
@@ -153,6 +155,7 @@ public final class RollingUpgrade {
         try {
             before.keySet().forEach(node -> local.start(node.name(), target));
             local.awaitReady(group, PATIENCE);
+return before.size();
         } catch (OperatorException failure) {
             if (Thread.currentThread().isInterrupted() || before.isEmpty()) {
                 throw failure;
