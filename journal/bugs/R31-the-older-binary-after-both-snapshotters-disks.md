@@ -1,6 +1,6 @@
 # R31: After the way back, losing both snapshotters' disks stops them at every start
 
-Status: open.
+Status: fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -15,17 +15,12 @@ A replica saves its state for the others only if nobody could start without that
 
 ## Fix
 
-None. The state says only when the rules last changed, so a witness would have to save after every switch while the snapshotters are silent.
+The snapshotters save after every change of the rules or the cluster version, and every replica then renews its reserve. If no snapshotter offers any snapshot, a witness saves its own state.
 
 ## Test
 
-`MissedRollbackTest.theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks`, which is expected to fail.
+`MissedRollbackTest.theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks`, which failed before.
 
 ## Cost
 
-None.
-
-## Still open
-
-After a rollback and a return to the older binary, the snapshotters halt at every start if both lose their disks at once (`MissedRollbackTest.theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks`).
-Start them on the newer binary, which can replay the whole history, and run `meridian snapshot` before going back.
+One snapshot, and one copy at each replica, for each switch.

@@ -1,6 +1,6 @@
 # S39: After `change-password`, failovers were late and a stranger could hold up every login
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -29,6 +29,7 @@ Two new messages. `change-password` makes one more login and a query, and waits 
 
 A tester found that the command now crashed in a cluster with no front end for queries. That counts as no answer: `MaintenanceTest.aPasswordCanBeChangedAlthoughTheClusterHasNoFrontEndForQueries` failed first.
 
-## Still open
+## The last part
 
-A password that is changed while no query is answered still gets the slow hash, as the command then says, so many such sessions fail over slowly until theirs are changed again. `MaintenanceTest.aTradersNewPasswordGetsNoSlowHashAlthoughNoQueryIsAnswered` is expected to fail.
+While no query is answered, the command now asks the replicas' admin ports for the kind. `MaintenanceTest.aTradersNewPasswordGetsNoSlowHashAlthoughNoQueryIsAnswered` failed before.
+Only somebody who reaches neither still gives the slow hash, and is told so.

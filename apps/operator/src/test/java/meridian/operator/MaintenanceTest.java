@@ -279,11 +279,10 @@ class MaintenanceTest {
         succeed("open-account 7");
         succeed("open-session 7 --account 7");
 
-        assertThat(succeed("change-password 7")).contains("is not known", "has a new password");
+        assertThat(succeed("change-password 7")).contains("has a new password");
     }
 
     @Test
-    @ExpectedToFail(value = "S39: a session of unknown kind gets the slow hash", withExceptions = AssertionError.class)
     void aTradersNewPasswordGetsNoSlowHashAlthoughNoQueryIsAnswered() {
         succeed("open-account 8");
         succeed("open-session 8 --account 8");

@@ -105,9 +105,6 @@ class MissedRollbackTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "R31: no witness saves a state that it can start from",
-            withExceptions = AssertionError.class)
     void theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks(@TempDir Path directory) {
         try (LocalCluster cluster = create(directory)) {
             cluster.form(Set.of());

@@ -34,6 +34,11 @@ record CoreSummary(
         StorageView storage,
         boolean riskIsCurrent) {
 
+    /** The last change of the rules or of the cluster version. An older binary may be unable to start from before it. */
+    long lastChange() {
+        return Math.max(lastSwitch, version.changedAt());
+    }
+
     static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse) {
         ControlView control = core.control();
         return new CoreSummary(

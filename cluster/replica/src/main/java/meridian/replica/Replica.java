@@ -123,6 +123,7 @@ public final class Replica implements Duty {
                 coreThread.mailbox(),
                 () -> replica.running(coreThread.following()).core(),
                 replica.roles);
+        ReplicaActions.registerLookUps(node.admin(), coreThread.mailbox(), () -> replica.running(coreThread.following()).core());
         node.run("core", coreNetwork, coreThread);
         node.run("replica", network, replica);
     }
@@ -320,7 +321,7 @@ public final class Replica implements Duty {
             keeper.poll(
                     nowNanos,
                     follower.applied(),
-                    follower.summary().storage(),
+                    follower.summary().storage(), follower.summary().lastChange(),
                     coreThread.oldest(),
                     Long.MAX_VALUE,
                     () -> Long.MAX_VALUE);

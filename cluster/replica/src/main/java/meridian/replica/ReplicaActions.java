@@ -1,4 +1,5 @@
 package meridian.replica;
+import meridian.core.view.SessionView;
 
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,16 @@ final class ReplicaActions {
             }
             voteToReject.accept(number(parameters, "sequence", 0));
             return Map.of();
+        }));
+    }
+
+    static void registerLookUps(Admin admin, Executor coreThread, Supplier<Core> core) {
+        admin.view("session-kind", parameters -> on(coreThread, () -> {
+            SessionView session = core.get().session(Math.toIntExact(number(parameters, "session", 0)));
+            if (session == null) {
+                throw new IllegalArgumentException("it knows no such session");
+            }
+            return Map.of("kind", session.kind());
         }));
     }
 

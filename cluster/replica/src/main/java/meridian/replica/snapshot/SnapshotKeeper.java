@@ -74,6 +74,7 @@ public final class SnapshotKeeper {
     private long rounds;
     private long scarceRounds;
     private long roundsWithoutSnapshotters;
+    private long lastChange;
     private boolean startIsMirrored;
     private volatile boolean disksAreLow;
     private volatile long newestHeld;
@@ -107,16 +108,18 @@ public final class SnapshotKeeper {
     }
 
     /**
+     * @param lastChange of the rules or the cluster version
      * @param ownThrough snapshots up to here are no longer expected from this node's own core
      * @param archived a snapshotter needs the history after this, until the output that it has made of it is certified and on its disk
      */
     public void poll(
-            long nowNanos, long head, StorageView storage, long oldestRecord, long ownThrough, LongSupplier archived) {
+            long nowNanos, long head, StorageView storage, long lastChange, long oldestRecord, long ownThrough, LongSupplier archived) {
         // With no snapshotter in the cluster, all history stays.
         if (busy || nowNanos - nextRoundNanos < 0 || snapshotters.isEmpty()) {
             return;
         }
         busy = true;
+        this.lastChange = lastChange;
         long round = rounds++;
         // With a period of a few snapshots, as in a benchmark, the start would have to be copied all the time.
         startIsMirrored = storage.retentionSeconds() > node.cluster().get(Setting.SNAPSHOT_EVERY_S);
@@ -193,10 +196,15 @@ public final class SnapshotKeeper {
     private CompletableFuture<Survey> survey(long oldestRecord) {
         return sources.survey().thenCompose(usual -> {
             roundsWithoutSnapshotters = usual.silent().containsAll(snapshotters) ? roundsWithoutSnapshotters + 1 : 0;
-            return usual.offersStart(oldestRecord) && !actsForSnapshotters()
+            return usual.offersStart(oldestRecord) && !actsForSnapshotters() && !leavesOlderBinariesNoStart(usual)
                     ? CompletableFuture.completedFuture(usual)
                     : sources.surveyEveryReplica();
         });
+    }
+
+    /** A snapshotter that has an earlier snapshot is about to save a later one, and a witness should not stop for that. */
+    private boolean leavesOlderBinariesNoStart(Survey survey) {
+        return survey.newest() < lastChange && survey.copies().stream().noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER));
     }
 
     private CompletableFuture<Void> tidy(
@@ -205,7 +213,8 @@ public final class SnapshotKeeper {
         newestHeld = own(copies).stream().findFirst().orElse(0L);
         boolean startOnOffer = survey.offersStart(oldestRecord);
         boolean acting = actsForSnapshotters();
-        rescue.onRound(!startOnOffer ? hasAnyRoom : acting && wantsMarker(survey.newest()) && hasRoom, startOnOffer);
+        boolean overdue = (acting && wantsMarker(survey.newest())) || leavesOlderBinariesNoStart(survey);
+        rescue.onRound(!startOnOffer ? hasAnyRoom : overdue && hasRoom, startOnOffer);
 
         int wantedCopies = Math.min(2, snapshotters.size());
         Retention retention = Retention.of(
@@ -240,9 +249,9 @@ public final class SnapshotKeeper {
                 .noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() + 1 >= oldestRecord)) {
             ownEarliestStart(copies, oldestRecord).ifPresent(wanted::add);
         }
-        // The reserve is renewed only when the stream is about to leave it behind, which is rare.
+        // The reserve is renewed only when the stream is about to leave it behind, or the rules have changed. Both are rare.
         long streamStart = Math.max(retention.base(), oldestRecord - 1);
-        boolean renews = streamStart > 0 && newestHeld <= streamStart && startOnOffer;
+        boolean renews = (streamStart > 0 && newestHeld <= streamStart && startOnOffer) || (newestHeld < lastChange && survey.newest() >= lastChange);
         if (renews) {
             wanted.add(survey.newest());
         }

@@ -1,4 +1,8 @@
 package meridian.operator.cli.venue;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+import meridian.platform.NodeConfig;
+import meridian.operator.cluster.Cluster;
 
 import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
@@ -125,6 +129,13 @@ public final class AccountCommands {
             try {
                 return venue().query(client -> client.atLeast(now).sessionKind(changedSessionId));
             } catch (QueryException | OperatorException unknown) {
+                Cluster cluster = venue().cluster();
+                for (NodeConfig replica : cluster.config().replicas()) {
+                    Optional<JsonNode> said = cluster.view(replica, "session-kind?session=" + changedSessionId, JsonNode.class);
+                    if (said.isPresent()) {
+                        return SessionKind.valueOf(said.get().path("kind").asText());
+                    }
+                }
                 out().printf(
                                 "The kind of session %d is not known (%s), so it gets an operator's slow hash. If it is a client's, change it again later.%n",
                                 changedSessionId, unknown.getMessage());
