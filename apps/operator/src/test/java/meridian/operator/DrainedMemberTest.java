@@ -23,7 +23,6 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sequencer that has been drained runs like any other, but may stop at any moment. */
 class DrainedMemberTest {

@@ -1,21 +1,13 @@
 package meridian.operator;
-import static meridian.operator.SteadyTrading.whileBobTrades;
 
+import static meridian.operator.SteadyTrading.whileBobTrades;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import meridian.client.Order;
-import meridian.client.RejectedException;
-import meridian.client.Response;
-import meridian.client.TraderClient;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
@@ -24,8 +16,6 @@ import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeRole;
-import meridian.protocol.sbe.Side;
-import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

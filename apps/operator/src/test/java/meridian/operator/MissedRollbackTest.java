@@ -20,7 +20,6 @@ import meridian.replica.snapshot.SnapshotStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedRollbackTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);

@@ -1,57 +1,29 @@
 package meridian.operator;
+
+import static meridian.operator.SteadyTrading.whileBobTrades;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Order;
-import meridian.client.RejectedException;
-import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
-import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
-import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.venue.ExampleVenue;
-import meridian.platform.NodeRole;
-import meridian.protocol.sbe.Side;
-import meridian.protocol.sbe.TimeInForce;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
-import meridian.operator.cluster.Await;
-import meridian.operator.local.Directories;
-import meridian.operator.local.Distribution;
-import meridian.operator.local.Launch;
-import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
-import meridian.replica.snapshot.SnapshotStore;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static meridian.operator.SteadyTrading.whileBobTrades;
-import java.util.concurrent.TimeUnit;
-import meridian.operator.cluster.NodeStatus;
-import meridian.platform.NodeConfig;
+import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/runbooks/poisoned-record.md on real processes. */
 class PoisonedRecordTest {
@@ -70,7 +42,8 @@ class PoisonedRecordTest {
                 .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 3)
                 .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 1)
                 .nodes(Set.of(NodeRole.ORDERS, NodeRole.QUERIES), 1);
-        cluster = LocalCluster.create(layout, node -> Launch.supervised().with(faulty).withFlags("-XX:TieredStopAtLevel=1"));
+        cluster = LocalCluster.create(
+                layout, node -> Launch.supervised().with(faulty).withFlags("-XX:TieredStopAtLevel=1"));
         cluster.form(Set.of());
         cluster.awaitReady(Duration.ofMinutes(3));
         ExampleVenue.seed(cluster.venue());
@@ -87,12 +60,18 @@ class PoisonedRecordTest {
             try (TraderClient alice = cluster.venue().as(ExampleVenue.ALICE).trader(response -> {})) {
                 List<CompletableFuture<?>> orders = List.of(alice.place(FATAL), alice.place(FATAL));
                 long first = awaitHaltAfter(0);
-                Await.until("the front end to say so", PATIENCE, () -> Await.unless(
-                        meridian("status").contains("trading is halted at record " + first), "it does not"));
-                assertThat(meridian("status")).contains(
-                        "record " + first + ", a request of session 11, throws java.lang.ArithmeticException: planted",
-                        "Trading is halted at record " + first);
-                assertThat(cluster.cluster().node("matching-1").directory().resolve("poisoned")).isDirectoryContaining("glob:**.txt");
+                Await.until(
+                        "the front end to say so",
+                        PATIENCE,
+                        () -> Await.unless(
+                                meridian("status").contains("trading is halted at record " + first), "it does not"));
+                assertThat(meridian("status"))
+                        .contains(
+                                "record " + first
+                                        + ", a request of session 11, throws java.lang.ArithmeticException: planted",
+                                "Trading is halted at record " + first);
+                assertThat(cluster.cluster().node("matching-1").directory().resolve("poisoned"))
+                        .isDirectoryContaining("glob:**.txt");
                 assertThat(reject(first - 1)).contains("nothing was done", "it is not halted at");
 
                 restart(cluster.config().replicas(), faulty);
@@ -100,8 +79,11 @@ class PoisonedRecordTest {
                 assertThat(reject(first)).contains("is rejected");
                 assertThat(reject(awaitHaltAfter(first))).contains("is rejected");
 
-                assertThat(orders).allSatisfy(order -> assertThat(order).failsWithin(PATIENCE).withThrowableThat()
-                        .withMessageContaining("RejectedByOperator"));
+                assertThat(orders)
+                        .allSatisfy(order -> assertThat(order)
+                                .failsWithin(PATIENCE)
+                                .withThrowableThat()
+                                .withMessageContaining("RejectedByOperator"));
                 cluster.awaitReady(PATIENCE);
             }
         });
@@ -139,10 +121,14 @@ class PoisonedRecordTest {
     private long awaitHaltAfter(long sequence) {
         return Await.found("every replica to halt", PATIENCE, "some have not", () -> {
             List<Long> halts = cluster.cluster().statuses(cluster.config().replicas()).stream()
-                    .map(status -> status.text("objection_to_rejecting").contains("still reading") ? 0 : status.number("halted_at"))
+                    .map(status -> status.text("objection_to_rejecting").contains("still reading")
+                            ? 0
+                            : status.number("halted_at"))
                     .distinct()
                     .toList();
-            return halts.stream().filter(halt -> halts.size() == 1 && halt > sequence).findAny();
+            return halts.stream()
+                    .filter(halt -> halts.size() == 1 && halt > sequence)
+                    .findAny();
         });
     }
 

@@ -1,12 +1,10 @@
 package meridian.operator;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.Path;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Order;
@@ -14,42 +12,13 @@ import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.operator.cluster.Await;
-import meridian.operator.local.Distribution;
-import meridian.operator.local.Launch;
-import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
-import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.venue.ExampleVenue;
-import meridian.platform.NodeRole;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
-import meridian.operator.cluster.Await;
-import meridian.operator.local.Directories;
-import meridian.operator.local.Distribution;
-import meridian.operator.local.Launch;
-import meridian.operator.local.LocalCluster;
-import meridian.platform.NodeRole;
-import meridian.platform.config.ClusterLayout;
-import meridian.replica.snapshot.SnapshotStore;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SteadyTrading {
- private SteadyTrading() {}
+    private SteadyTrading() {}
 
     /** Every order that Bob sends meanwhile must have exactly one outcome, in order. */
     static void whileBobTrades(LocalCluster cluster, Runnable work) {
@@ -87,5 +56,4 @@ final class SteadyTrading {
             answered.add(response.clientOrderId());
         }
     }
-
 }

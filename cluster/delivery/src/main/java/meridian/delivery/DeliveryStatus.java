@@ -29,8 +29,13 @@ public final class DeliveryStatus {
                         .orElse(0));
         admin.fact("served_by", this::serversByRole);
         admin.fact("depends_on", this::onlyServers);
-        admin.readiness("halt", () -> pairs.stream().map(ReplicaPair::haltedAt).filter(sequence -> sequence != 0).findAny()
-                .map(sequence -> "trading is halted at record " + sequence));
+        admin.readiness(
+                "halt",
+                () -> pairs.stream()
+                        .map(ReplicaPair::haltedAt)
+                        .filter(sequence -> sequence != 0)
+                        .findAny()
+                        .map(sequence -> "trading is halted at record " + sequence));
     }
 
     private Map<String, Set<String>> serversByRole() {

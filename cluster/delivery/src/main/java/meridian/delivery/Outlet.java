@@ -84,7 +84,8 @@ final class Outlet {
             case PingDecoder.TEMPLATE_ID -> {
                 reply.begin(pong)
                         .riskIsBehind((short) (outlets.riskIsBehind() ? 1 : 0))
-                        .disksAreFull((short) (outlets.disksAreFull() ? 1 : 0)).haltedAt(outlets.haltedAt());
+                        .disksAreFull((short) (outlets.disksAreFull() ? 1 : 0))
+                        .haltedAt(outlets.haltedAt());
                 reply.send(link);
             }
             case QuestionDecoder.TEMPLATE_ID -> {

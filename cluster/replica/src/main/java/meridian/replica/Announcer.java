@@ -1,5 +1,4 @@
 package meridian.replica;
-import meridian.protocol.sbe.RejectionVoteEncoder;
 
 import java.util.HexFormat;
 import java.util.List;
@@ -14,6 +13,7 @@ import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.RejectionVoteEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.protocol.version.KnownVersions;
 import meridian.stream.ingress.Ingress;
@@ -90,7 +90,11 @@ final class Announcer {
     }
 
     void voteToReject(long sequence, long timelineId) {
-        send(new RejectionVoteEncoder().wrapAndApplyHeader(buffer, 0, header).recordSequence(sequence).timelineId(timelineId).encodedLength());
+        send(new RejectionVoteEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .recordSequence(sequence)
+                .timelineId(timelineId)
+                .encodedLength());
     }
 
     void markSnapshot(long previousMarker) {

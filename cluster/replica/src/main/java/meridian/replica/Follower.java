@@ -1,9 +1,7 @@
 package meridian.replica;
+
 import java.util.HashSet;
 import java.util.TreeSet;
-import meridian.replica.poison.FailedRecord;
-import meridian.replica.poison.RecordGate;
-
 import java.util.function.IntPredicate;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
@@ -20,6 +18,8 @@ import meridian.replica.certify.ChainHistory;
 import meridian.replica.host.Standing;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.output.AccessWarnings;
+import meridian.replica.poison.FailedRecord;
+import meridian.replica.poison.RecordGate;
 import meridian.replica.snapshot.SavedState;
 import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
@@ -71,10 +71,24 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             CoreOutput output,
             IntPredicate savesMarkerOf,
             long nowNanos) {
-        this(saved, new RecordGate(saved.core(), new TreeSet<>(), new HashSet<>(), tail::timelineAt), nodeId, tail, output, savesMarkerOf, nowNanos);
+        this(
+                saved,
+                new RecordGate(saved.core(), new TreeSet<>(), new HashSet<>(), tail::timelineAt),
+                nodeId,
+                tail,
+                output,
+                savesMarkerOf,
+                nowNanos);
     }
 
-    Follower(SavedState saved, RecordGate gate, int nodeId, StreamTail tail, CoreOutput output, IntPredicate savesMarkerOf, long nowNanos) {
+    Follower(
+            SavedState saved,
+            RecordGate gate,
+            int nodeId,
+            StreamTail tail,
+            CoreOutput output,
+            IntPredicate savesMarkerOf,
+            long nowNanos) {
         this.gate = gate;
         core = saved.core();
         start = saved.stamp();
@@ -112,7 +126,9 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     }
 
     int apply(long nowNanos) {
-        if (!gate.admits(core.sequence() + 1)) { return 0; }
+        if (!gate.admits(core.sequence() + 1)) {
+            return 0;
+        }
         mayCutShort = !foresight.wanted();
         int records;
         try {
@@ -168,8 +184,11 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         } catch (RuntimeException | StackOverflowError | AssertionError e) {
             // Either its memory is not what it wrote, or the record is poisoned. A rebuild shows which.
             LOG.error("the core failed at {}", sequence, e);
-            gate.onFailure(new FailedRecord(sequence, timeNanos, kind, writerId, FailedRecord.hexOf(payload, offset, length), e));
-            throw e instanceof DamagedStateException damage ? damage : new DamagedStateException("the core failed at " + sequence + ": " + e);
+            gate.onFailure(new FailedRecord(
+                    sequence, timeNanos, kind, writerId, FailedRecord.hexOf(payload, offset, length), e));
+            throw e instanceof DamagedStateException damage
+                    ? damage
+                    : new DamagedStateException("the core failed at " + sequence + ": " + e);
         }
         if (kind == RecordKind.SERVICE && writerId == 0) {
             standing.setTimelines(core.control().timelines()); // The sequencers write only to begin one.
@@ -182,7 +201,8 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             traded |= !isIndexPrice(payload, offset, length);
         } else if (kind == RecordKind.SERVICE) {
             gate.afterNodeRecord(sequence, writerId, payload, offset, length);
-            Echo.Announcement own = writerId == nodeId ? Echo.Announcement.in(timeNanos, payload, offset, length) : null;
+            Echo.Announcement own =
+                    writerId == nodeId ? Echo.Announcement.in(timeNanos, payload, offset, length) : null;
             if (own != null) {
                 announcement = own;
             }

@@ -1,6 +1,4 @@
 package meridian.replica;
-import meridian.core.view.NodeView;
-import meridian.replica.poison.PoisonWatch;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -14,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import meridian.core.DamagedStateException;
 import meridian.core.UnknownVersionException;
+import meridian.core.view.NodeView;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -27,6 +26,7 @@ import meridian.replica.host.Standing;
 import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
+import meridian.replica.poison.PoisonWatch;
 import meridian.replica.snapshot.LaterSnapshot;
 import meridian.replica.snapshot.SavedState;
 import meridian.replica.snapshot.SnapshotKeeper;
@@ -123,7 +123,10 @@ public final class Replica implements Duty {
                 coreThread.mailbox(),
                 () -> replica.running(coreThread.following()).core(),
                 replica.roles);
-        ReplicaActions.registerLookUps(node.admin(), coreThread.mailbox(), () -> replica.running(coreThread.following()).core());
+        ReplicaActions.registerLookUps(
+                node.admin(),
+                coreThread.mailbox(),
+                () -> replica.running(coreThread.following()).core());
         node.run("core", coreNetwork, coreThread);
         node.run("replica", network, replica);
     }
@@ -321,7 +324,8 @@ public final class Replica implements Duty {
             keeper.poll(
                     nowNanos,
                     follower.applied(),
-                    follower.summary().storage(), follower.summary().lastChange(),
+                    follower.summary().storage(),
+                    follower.summary().lastChange(),
                     coreThread.oldest(),
                     Long.MAX_VALUE,
                     () -> Long.MAX_VALUE);
@@ -354,7 +358,9 @@ public final class Replica implements Duty {
         // A halted venue still owes the outcomes of the records before, and word of why there are no more.
         long haltedAt = follower.certifier().witnessesAreAhead() ? 0 : poison.venueHaltedAt();
         standing.setHaltedAt(haltedAt);
-if (haltedAt != 0) { agreement.progress().onHalted(); }
+        if (haltedAt != 0) {
+            agreement.progress().onHalted();
+        }
         if (!standing.live()) {
             boolean servesTheHalt = haltedAt == standing.certified() + 1;
             standing.setLive(warm && (agreement.progress().current(nowNanos) || servesTheHalt));
@@ -393,7 +399,9 @@ if (haltedAt != 0) { agreement.progress().onHalted(); }
         long oldest = coreThread.oldest();
         if (follower.gate().missedRejection() != 0) {
             keeper.onFoundWrong();
-            rebuild("it has applied record " + follower.gate().missedRejection() + ", which is rejected", stopped -> {});
+            rebuild(
+                    "it has applied record " + follower.gate().missedRejection() + ", which is rejected",
+                    stopped -> {});
         } else if (!accusers.isEmpty()) {
             keeper.onFoundWrong();
             fence("witnesses " + accusers + " agree on another hash", accusers);
@@ -487,7 +495,8 @@ if (haltedAt != 0) { agreement.progress().onHalted(); }
                     }
                     memory.onGivenUp(givenUp.core());
                     NodeView announced = givenUp.summary().announced();
-                    if (poison.onCoreGivenUp(givenUp.applied(), announced != null && announced.incarnation() == node.incarnation())) {
+                    if (poison.onCoreGivenUp(
+                            givenUp.applied(), announced != null && announced.incarnation() == node.incarnation())) {
                         wantsCore = true; // This one will stop before the record.
                     } else {
                         whenStopped.accept(givenUp);

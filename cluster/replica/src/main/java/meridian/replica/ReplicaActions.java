@@ -1,5 +1,4 @@
 package meridian.replica;
-import meridian.core.view.SessionView;
 
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import meridian.core.Core;
+import meridian.core.view.SessionView;
 import meridian.platform.Admin;
 import meridian.protocol.Channel;
 import meridian.replica.host.RoleHost;
@@ -41,23 +41,27 @@ final class ReplicaActions {
     }
 
     static void registerRejection(Admin admin, Executor replicaThread, LongConsumer voteToReject) {
-        admin.action("reject-record", parameters -> on(replicaThread, () -> {
-            if (parameters.getOrDefault("reason", "").isBlank()) {
-                throw new IllegalArgumentException("give a reason, for the audit trail");
-            }
-            voteToReject.accept(number(parameters, "sequence", 0));
-            return Map.of();
-        }));
+        admin.action(
+                "reject-record",
+                parameters -> on(replicaThread, () -> {
+                    if (parameters.getOrDefault("reason", "").isBlank()) {
+                        throw new IllegalArgumentException("give a reason, for the audit trail");
+                    }
+                    voteToReject.accept(number(parameters, "sequence", 0));
+                    return Map.of();
+                }));
     }
 
     static void registerLookUps(Admin admin, Executor coreThread, Supplier<Core> core) {
-        admin.view("session-kind", parameters -> on(coreThread, () -> {
-            SessionView session = core.get().session(Math.toIntExact(number(parameters, "session", 0)));
-            if (session == null) {
-                throw new IllegalArgumentException("it knows no such session");
-            }
-            return Map.of("kind", session.kind());
-        }));
+        admin.view(
+                "session-kind",
+                parameters -> on(coreThread, () -> {
+                    SessionView session = core.get().session(Math.toIntExact(number(parameters, "session", 0)));
+                    if (session == null) {
+                        throw new IllegalArgumentException("it knows no such session");
+                    }
+                    return Map.of("kind", session.kind());
+                }));
     }
 
     static void registerFaults(Admin admin, Executor coreThread, Supplier<Core> core, List<RoleHost> roles) {

@@ -164,14 +164,23 @@ final class Snapshotting {
         }
         long sinceMarkerNanos = core.timeNanos() - core.lastMarkerTimeNanos();
         boolean awaited = onDemand.wantsMarker(marker) || marker == wantedAfterMarker;
-        boolean due =
-                awaited || schedule.isDue(core.sequence() - marker, sinceMarkerNanos) || keeper.wantsMarker(marker) || marker < core.lastChange();
+        boolean due = awaited
+                || schedule.isDue(core.sequence() - marker, sinceMarkerNanos)
+                || keeper.wantsMarker(marker)
+                || marker < core.lastChange();
         if (due && core.started() && !writer.isWriting()) {
             turns.onDue(nowNanos, marker, proposer, awaited, () -> announcer.markSnapshot(marker));
         }
         boolean ownCopyMayCome = !passedOver && (writer.isWriting() || sinceMarkerNanos <= OWN_COPY_GRACE_NANOS);
         long ownThrough = ownCopyMayCome ? marker - 1 : Math.max(marker, coreStart);
-        keeper.poll(nowNanos, follower.applied(), core.storage(), core.lastChange(), oldestRecord, ownThrough, needsHistoryAfter);
+        keeper.poll(
+                nowNanos,
+                follower.applied(),
+                core.storage(),
+                core.lastChange(),
+                oldestRecord,
+                ownThrough,
+                needsHistoryAfter);
     }
 
     void abandon() {

@@ -1,11 +1,11 @@
 package meridian.core;
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import meridian.core.admin.Administration;
 import meridian.core.rules.RuleVersions;
@@ -95,7 +95,11 @@ public final class Core extends ExchangeView implements RecordHandler {
         recentStarts().onTimePassed(gapNanos, timeNanos);
         input.load(kind, writerId, payload, offset, length);
         input.begin(chain);
-if (sequence == nextToReject) { passOver(kind, writerId); } else { dispatch(kind, writerId); }
+        if (sequence == nextToReject) {
+            passOver(kind, writerId);
+        } else {
+            dispatch(kind, writerId);
+        }
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();
         }
@@ -111,7 +115,7 @@ if (sequence == nextToReject) { passOver(kind, writerId); } else { dispatch(kind
             case SERVICE -> onService(writerId);
             case TICK -> trading.onTick();
         }
-}
+    }
 
     /** When this later record comes, nothing will read it: only its time passes, and a request gets its outcome. */
     public void reject(long sequence) {

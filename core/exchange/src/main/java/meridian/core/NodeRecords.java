@@ -1,5 +1,4 @@
 package meridian.core;
-import meridian.protocol.sbe.RejectionVoteDecoder;
 
 import meridian.core.admin.Administration;
 import meridian.core.state.Nodes;
@@ -16,6 +15,7 @@ import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
+import meridian.protocol.sbe.RejectionVoteDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
@@ -103,7 +103,8 @@ final class NodeRecords {
             admin.firms().onLogon(clearingLogon);
         } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.BLOCK_LENGTH)) {
             admin.firms().onResume(clearingResume);
-        } else if (!input.isWhole(NodeActionDecoder.TEMPLATE_ID, NodeActionDecoder.BLOCK_LENGTH) && !input.isWhole(RejectionVoteDecoder.TEMPLATE_ID, RejectionVoteDecoder.BLOCK_LENGTH)) {
+        } else if (!input.isWhole(NodeActionDecoder.TEMPLATE_ID, NodeActionDecoder.BLOCK_LENGTH)
+                && !input.isWhole(RejectionVoteDecoder.TEMPLATE_ID, RejectionVoteDecoder.BLOCK_LENGTH)) {
             refuse(); // An action is there for people, and a vote for whoever drives the core.
         }
     }

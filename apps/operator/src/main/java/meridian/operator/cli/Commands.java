@@ -1,5 +1,4 @@
 package meridian.operator.cli;
-import meridian.operator.cli.nodes.RejectRecordCommand;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import meridian.operator.cli.nodes.KeysCommand;
 import meridian.operator.cli.nodes.MigrateCommand;
 import meridian.operator.cli.nodes.NodeCommand;
 import meridian.operator.cli.nodes.ReaddressCommand;
+import meridian.operator.cli.nodes.RejectRecordCommand;
 import meridian.operator.cli.nodes.SequencerCommands;
 import meridian.operator.cli.nodes.StatusCommand;
 import meridian.operator.cli.nodes.UpCommand;
@@ -107,7 +107,7 @@ public final class Commands {
                             UpgradeCommands.Snapshot.class,
                             WitnessCommand.class,
                             AcceptStateCommand.class,
-RejectRecordCommand.class,
+                            RejectRecordCommand.class,
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
                             SequencerCommands.AcceptTime.class,

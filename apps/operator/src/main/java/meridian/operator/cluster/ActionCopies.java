@@ -1,14 +1,14 @@
 package meridian.operator.cluster;
-import java.util.HashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -112,7 +112,8 @@ public final class ActionCopies {
         List<CompletableFuture<Void>> tries = new ArrayList<>();
         cluster.nodes().stream()
                 .filter(this::mayKeep)
-                .forEach(keeper -> tries.add(leaveWith(keeper.id(), new Offer(() -> cluster.node(keeper.id()), note, onKept))));
+                .forEach(keeper ->
+                        tries.add(leaveWith(keeper.id(), new Offer(() -> cluster.node(keeper.id()), note, onKept))));
         // If all the others have moved, the action that says so must still be possible.
         keepers.stream()
                 .filter(keeper -> !cluster.nodes().contains(keeper))

@@ -1,6 +1,4 @@
 package meridian.operator.history;
-import meridian.protocol.RecordKind;
-import meridian.replica.poison.Votes;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,8 +32,10 @@ import meridian.platform.net.Tls;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.PeerClient;
+import meridian.replica.poison.Votes;
 import meridian.replica.snapshot.SavedState;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.stream.net.StreamReader;
@@ -189,12 +189,16 @@ public final class Past implements AutoCloseable {
     /** The votes that reject a record come after it, so a replay goes by what the replicas have found. */
     private List<Long> rejectedRecords(long afterSequence) {
         List<NodeStatus> replicas = cluster.statuses(cluster.config().replicas());
-        List<Long> known = replicas.stream().flatMap(status -> status.texts("rejected_records").stream()).map(Long::valueOf).toList();
+        List<Long> known = replicas.stream()
+                .flatMap(status -> status.texts("rejected_records").stream())
+                .map(Long::valueOf)
+                .toList();
         if (replicas.stream().noneMatch(status -> status.ready() || status.number("halted_at") > 0)) {
             read(afterSequence + 1, head(), (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
                 long subject = kind == RecordKind.SERVICE ? Votes.subjectOf(payload, offset, length) : Votes.NONE;
                 if (subject > afterSequence && !known.contains(subject)) {
-                    throw new OperatorException("record " + subject + " may have been rejected, and no replica is ready to say");
+                    throw new OperatorException(
+                            "record " + subject + " may have been rejected, and no replica is ready to say");
                 }
             });
         }

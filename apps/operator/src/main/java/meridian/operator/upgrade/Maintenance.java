@@ -156,10 +156,20 @@ public record Maintenance(Cluster cluster, Duration patience) {
     private void moveWorkFrom(NodeConfig node) {
         NodeStatus status = cluster.status(node);
         if (status.leads()) {
-            cluster.action(node, "transfer", Map.of());
+            Await.until(node.name() + " to hand over the lead", patience, () -> handOver(node));
         } else if (node.has(NodeRole.ORDERS) && (status.ready() || status.number("sessions") > 0)) {
             long seconds = 1 + status.number("sessions") / SESSIONS_MOVED_PER_SECOND;
             cluster.action(node, "drain", Map.of("seconds", seconds));
+        }
+    }
+
+    /** A peer that has just come back says that it is ready a moment before the leader hears so. */
+    private Optional<String> handOver(NodeConfig node) {
+        try {
+            cluster.action(node, "transfer", Map.of());
+            return Optional.empty();
+        } catch (OperatorException refusal) {
+            return Await.unless(!cluster.status(node).leads(), refusal.getMessage());
         }
     }
 

@@ -1,12 +1,12 @@
 package meridian.operator.upgrade;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import meridian.operator.OperatorException;
+import java.util.function.Supplier;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.Admin;
@@ -30,7 +30,10 @@ public final class QuorumChange {
 
     private QuorumChange(Cluster cluster, NodeRole role) {
         claimant = new Claimant(cluster);
-        told = cluster.statuses(cluster.config().nodes(role)).stream().filter(NodeStatus::ready).map(NodeStatus::node).toList();
+        told = cluster.statuses(cluster.config().nodes(role)).stream()
+                .filter(NodeStatus::ready)
+                .map(NodeStatus::node)
+                .toList();
     }
 
     static void serve(Admin admin) {

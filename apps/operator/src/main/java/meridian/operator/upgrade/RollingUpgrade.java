@@ -155,7 +155,7 @@ public final class RollingUpgrade {
         try {
             before.keySet().forEach(node -> local.start(node.name(), target));
             local.awaitReady(group, PATIENCE);
-return before.size();
+            return before.size();
         } catch (OperatorException failure) {
             if (Thread.currentThread().isInterrupted() || before.isEmpty()) {
                 throw failure;

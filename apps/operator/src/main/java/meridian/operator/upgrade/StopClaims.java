@@ -72,8 +72,8 @@ public final class StopClaims {
     private StopClaims(Node node) {
         name = node.config().name();
         file = new ClaimFile(node.config().directory().resolve("drained"), node.background());
-endedFile = new ClaimFile(node.config().directory().resolve("drains-ended"), node.background());
-ended.addAll(endedFile.read());
+        endedFile = new ClaimFile(node.config().directory().resolve("drains-ended"), node.background());
+        ended.addAll(endedFile.read());
         file.read().forEach(by -> onItself.add(new Claim(name, by, startNanos)));
     }
 
@@ -195,7 +195,9 @@ ended.addAll(endedFile.read());
     }
 
     private Object withdraw(Map<String, String> parameters) {
-        change(() -> end(nameIn(parameters), onItself)).thenCombine(saveEnded(), Boolean::logicalAnd).join();
+        change(() -> end(nameIn(parameters), onItself))
+                .thenCombine(saveEnded(), Boolean::logicalAnd)
+                .join();
         return Map.of(FACT, any(), RESTARTED, areAllEarlier());
     }
 

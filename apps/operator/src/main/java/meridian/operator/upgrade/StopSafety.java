@@ -27,7 +27,9 @@ public record StopSafety(List<NodeStatus> statuses) {
                         NodeStatus.witnessIds(statuses).size(),
                         lost))
                 .or(() -> Await.unless(
-                        statuses.stream().noneMatch(status -> status.json().path(QuorumChange.FACT).asBoolean()),
+                        statuses.stream()
+                                .noneMatch(status ->
+                                        status.json().path(QuorumChange.FACT).asBoolean()),
                         "the members or the witnesses are being changed"))
                 .or(() -> whyARoleEnds(lost))
                 .or(() -> whyNoSnapshotIsLeft(lost))

@@ -1,13 +1,15 @@
 package meridian.replica.poison;
-import meridian.protocol.RecordKind;
+
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.HexFormat;
 import java.util.Locale;
+import meridian.protocol.RecordKind;
 import org.agrona.DirectBuffer;
 
 /** A record on which a core has thrown. */
-public record FailedRecord(long sequence, long timeNanos, RecordKind kind, int writerId, String payloadHex, Throwable thrown) {
+public record FailedRecord(
+        long sequence, long timeNanos, RecordKind kind, int writerId, String payloadHex, Throwable thrown) {
     private static final int SEQUENCERS = 0;
 
     public static String hexOf(DirectBuffer payload, int offset, int length) {

@@ -1,7 +1,8 @@
 package meridian.replica.poison;
-import meridian.protocol.RecordKind;
-import meridian.protocol.RecordHandler;
+
 import meridian.protocol.Envelope;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
@@ -35,7 +36,8 @@ final class Halt implements RecordHandler {
     }
 
     @Override
-    public void onRecord(long later, long laterNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+    public void onRecord(
+            long later, long laterNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         if (kind == RecordKind.SERVICE) {
             rejected |= votes.count(later, writerId, payload, offset, length) == sequence;
             passedByOthers |= seenByRisk(payload, offset, length) > timeNanos;
@@ -49,7 +51,11 @@ final class Halt implements RecordHandler {
             return 0;
         }
         return riskAlive
-                .wrap(payload, offset + Envelope.HEADER_BYTES, RiskAliveDecoder.BLOCK_LENGTH, RiskAliveDecoder.SCHEMA_VERSION)
+                .wrap(
+                        payload,
+                        offset + Envelope.HEADER_BYTES,
+                        RiskAliveDecoder.BLOCK_LENGTH,
+                        RiskAliveDecoder.SCHEMA_VERSION)
                 .seenTime();
     }
 

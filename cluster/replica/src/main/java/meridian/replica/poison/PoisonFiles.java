@@ -1,4 +1,5 @@
 package meridian.replica.poison;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,7 +38,8 @@ final class PoisonFiles {
     /** Those of another history are left out. */
     NavigableSet<Long> records(Kind kind) {
         File[] files = directory.toFile().listFiles((in, name) -> name.matches("0\\d{18}-.*"));
-        return Stream.ofNullable(files).flatMap(Stream::of)
+        return Stream.ofNullable(files)
+                .flatMap(Stream::of)
                 .map(file -> Long.parseLong(file.getName().substring(0, SEQUENCE_DIGITS)))
                 .filter(sequence -> has(kind, sequence))
                 .collect(Collectors.toCollection(TreeSet::new));
@@ -70,6 +72,10 @@ final class PoisonFiles {
 
     private Path path(Kind kind, long sequence) {
         return directory.resolve(String.format(
-                Locale.ROOT, "%019d-%016x.%s", sequence, timelineAt.applyAsLong(sequence), kind.name().toLowerCase(Locale.ROOT)));
+                Locale.ROOT,
+                "%019d-%016x.%s",
+                sequence,
+                timelineAt.applyAsLong(sequence),
+                kind.name().toLowerCase(Locale.ROOT)));
     }
 }

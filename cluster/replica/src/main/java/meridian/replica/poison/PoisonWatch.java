@@ -1,11 +1,12 @@
 package meridian.replica.poison;
+
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -43,7 +44,8 @@ public final class PoisonWatch {
         this.node = node;
         this.relays = relays;
         files = new PoisonFiles(node.config().directory(), relays::timelineAt);
-        node.admin().gauge("halted_at", "The poisoned record before which this replica stands; 0 if none", () -> haltedAt);
+        node.admin()
+                .gauge("halted_at", "The poisoned record before which this replica stands; 0 if none", () -> haltedAt);
         node.admin().fact("rejected_records", () -> List.copyOf(rejected));
         node.admin().fact("objection_to_rejecting", () -> objection);
         node.admin().readiness("halt", () -> whyHalted);
@@ -97,7 +99,8 @@ public final class PoisonWatch {
             }
             files.write(Kind.TXT, failure.sequence(), failure.evidence());
         } catch (UncheckedIOException e) {
-            node.admin().event("evidence_failed", failure.sequence(), e.getCause().toString());
+            node.admin()
+                    .event("evidence_failed", failure.sequence(), e.getCause().toString());
         }
     }
 
@@ -134,7 +137,9 @@ public final class PoisonWatch {
     private void beginHalt(long sequence) {
         FailedRecord failure = poisoned.get(sequence);
         halt = new Halt(sequence, failure == null ? Long.MAX_VALUE : failure.timeNanos(), gate.witnesses(), relays);
-        String reason = failure == null ? "it has voted to reject record " + sequence + ", and no majority has yet" : failure.describe();
+        String reason = failure == null
+                ? "it has voted to reject record " + sequence + ", and no majority has yet"
+                : failure.describe();
         objection = objectionTo(sequence).orElse("");
         whyHalted = Optional.of("halted: " + reason);
         haltedAt = sequence;

@@ -1,4 +1,5 @@
 package meridian.replica.poison;
+
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;

@@ -1,4 +1,5 @@
 package meridian.replica.poison;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -39,7 +40,8 @@ public final class Votes {
     /** Takes any node's record, and returns the record that it rejects, or {@link #NONE}. */
     long count(long sequence, int nodeId, DirectBuffer payload, int offset, int length) {
         long subject = subjectOf(payload, offset, length);
-        if (subject <= witnessesAfter.firstKey() || subject >= sequence
+        if (subject <= witnessesAfter.firstKey()
+                || subject >= sequence
                 || decode(payload, offset).timelineId() != timelineAt.applyAsLong(subject)) {
             return NONE;
         }
@@ -54,6 +56,10 @@ public final class Votes {
 
     private static RejectionVoteDecoder decode(DirectBuffer payload, int offset) {
         return new RejectionVoteDecoder()
-                .wrap(payload, offset + Envelope.HEADER_BYTES, RejectionVoteDecoder.BLOCK_LENGTH, RejectionVoteDecoder.SCHEMA_VERSION);
+                .wrap(
+                        payload,
+                        offset + Envelope.HEADER_BYTES,
+                        RejectionVoteDecoder.BLOCK_LENGTH,
+                        RejectionVoteDecoder.SCHEMA_VERSION);
     }
 }

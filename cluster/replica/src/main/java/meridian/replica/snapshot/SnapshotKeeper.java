@@ -113,7 +113,13 @@ public final class SnapshotKeeper {
      * @param archived a snapshotter needs the history after this, until the output that it has made of it is certified and on its disk
      */
     public void poll(
-            long nowNanos, long head, StorageView storage, long lastChange, long oldestRecord, long ownThrough, LongSupplier archived) {
+            long nowNanos,
+            long head,
+            StorageView storage,
+            long lastChange,
+            long oldestRecord,
+            long ownThrough,
+            LongSupplier archived) {
         // With no snapshotter in the cluster, all history stays.
         if (busy || nowNanos - nextRoundNanos < 0 || snapshotters.isEmpty()) {
             return;
@@ -204,7 +210,8 @@ public final class SnapshotKeeper {
 
     /** A snapshotter that has an earlier snapshot is about to save a later one, and a witness should not stop for that. */
     private boolean leavesOlderBinariesNoStart(Survey survey) {
-        return survey.newest() < lastChange && survey.copies().stream().noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER));
+        return survey.newest() < lastChange
+                && survey.copies().stream().noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER));
     }
 
     private CompletableFuture<Void> tidy(
@@ -249,9 +256,11 @@ public final class SnapshotKeeper {
                 .noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() + 1 >= oldestRecord)) {
             ownEarliestStart(copies, oldestRecord).ifPresent(wanted::add);
         }
-        // The reserve is renewed only when the stream is about to leave it behind, or the rules have changed. Both are rare.
+        // The reserve is renewed only when the stream is about to leave it behind, or the rules have changed. Both are
+        // rare.
         long streamStart = Math.max(retention.base(), oldestRecord - 1);
-        boolean renews = (streamStart > 0 && newestHeld <= streamStart && startOnOffer) || (newestHeld < lastChange && survey.newest() >= lastChange);
+        boolean renews = (streamStart > 0 && newestHeld <= streamStart && startOnOffer)
+                || (newestHeld < lastChange && survey.newest() >= lastChange);
         if (renews) {
             wanted.add(survey.newest());
         }

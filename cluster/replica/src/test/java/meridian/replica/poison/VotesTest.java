@@ -1,5 +1,7 @@
 package meridian.replica.poison;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.RejectionVoteEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,8 +34,12 @@ class VotesTest {
     }
 
     private long vote(int nodeId, long record, long timelineId) {
-        UnsafeBuffer payload = new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + RejectionVoteEncoder.BLOCK_LENGTH]);
-        new RejectionVoteEncoder().wrapAndApplyHeader(payload, 0, new MessageHeaderEncoder()).recordSequence(record).timelineId(timelineId);
+        UnsafeBuffer payload =
+                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + RejectionVoteEncoder.BLOCK_LENGTH]);
+        new RejectionVoteEncoder()
+                .wrapAndApplyHeader(payload, 0, new MessageHeaderEncoder())
+                .recordSequence(record)
+                .timelineId(timelineId);
         return votes.count(NOW, nodeId, payload, 0, payload.capacity());
     }
 }

@@ -20,6 +20,8 @@ public final class RejectedRecords extends DenseTable {
     }
 
     public long[] all() {
-        return IntStream.rangeClosed(1, highestRow()).mapToLong(row -> get(check(row), SEQUENCE)).toArray();
+        return IntStream.rangeClosed(1, highestRow())
+                .mapToLong(row -> get(check(row), SEQUENCE))
+                .toArray();
     }
 }

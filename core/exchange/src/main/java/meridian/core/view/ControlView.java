@@ -1,5 +1,4 @@
 package meridian.core.view;
-import meridian.core.state.RejectedRecords;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +6,7 @@ import java.util.stream.IntStream;
 import meridian.core.state.Fences;
 import meridian.core.state.Instruments;
 import meridian.core.state.Nodes;
+import meridian.core.state.RejectedRecords;
 import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Timelines;

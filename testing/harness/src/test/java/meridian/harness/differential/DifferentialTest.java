@@ -39,8 +39,8 @@ class DifferentialTest {
                 // Only a rollback leads to this one, and that takes two cluster versions.
                 .filter(value ->
                         value != RejectReason.VersionInUse || KnownVersions.ALL.newest() > ClusterVersions.FIRST)
-// Only a bug in the core leads to this one.
-.filter(value -> value != RejectReason.RejectedByOperator)
+                // Only a bug in the core leads to this one.
+                .filter(value -> value != RejectReason.RejectedByOperator)
                 .toList();
         assertThat(reached).as("what the generator reached").containsAll(everyOutcome);
     }

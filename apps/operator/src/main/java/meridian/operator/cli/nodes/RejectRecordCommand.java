@@ -1,4 +1,5 @@
 package meridian.operator.cli.nodes;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +40,12 @@ public final class RejectRecordCommand extends ClusterCommand {
             for (NodeStatus witness : willingMajority(matching)) {
                 cluster.action(witness.node(), "reject-record", Map.of("sequence", sequence, "reason", reason));
             }
-            Await.until("the votes to be sequenced", PATIENCE,
-                    () -> Await.unless(isRejected(statuses(cluster)), "they are not; run this again once the sequencers have a leader"));
+            Await.until(
+                    "the votes to be sequenced",
+                    PATIENCE,
+                    () -> Await.unless(
+                            isRejected(statuses(cluster)),
+                            "they are not; run this again once the sequencers have a leader"));
         }
         out().printf("Record %d is rejected. Run 'meridian snapshot' once the replicas are ready.%n", sequence);
         return 0;
@@ -51,17 +56,20 @@ public final class RejectRecordCommand extends ClusterCommand {
     }
 
     private boolean isRejected(List<NodeStatus> replicas) {
-        return replicas.stream().anyMatch(status -> status.texts("rejected_records").contains(Long.toString(sequence)));
+        return replicas.stream()
+                .anyMatch(status -> status.texts("rejected_records").contains(Long.toString(sequence)));
     }
 
     /** A witness that has voted will never apply the record, so none is asked unless enough are willing. */
     private List<NodeStatus> willingMajority(List<NodeStatus> matching) {
-        List<NodeStatus> willing = matching.stream().filter(status -> objection(status).isEmpty()).toList();
+        List<NodeStatus> willing =
+                matching.stream().filter(status -> objection(status).isEmpty()).toList();
         int majority = NodeStatus.witnessIds(willing).size() / 2 + 1;
         if (willing.size() < majority) {
             throw new OperatorException("nothing was done, since no majority of the witnesses can vote for that:"
                     + matching.stream()
-                            .flatMap(status -> objection(status).map(why -> "\n  " + status.name() + ": " + why).stream())
+                            .flatMap(status ->
+                                    objection(status).map(why -> "\n  " + status.name() + ": " + why).stream())
                             .collect(Collectors.joining()));
         }
         return willing.subList(0, majority);

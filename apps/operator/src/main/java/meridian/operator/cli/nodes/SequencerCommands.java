@@ -1,6 +1,4 @@
 package meridian.operator.cli.nodes;
-import meridian.platform.NodeRole;
-import meridian.operator.upgrade.QuorumChange;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
@@ -13,6 +11,8 @@ import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.upgrade.Maintenance;
+import meridian.operator.upgrade.QuorumChange;
+import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -64,7 +64,9 @@ public final class SequencerCommands {
         public Integer call() {
             Cluster cluster = target.cluster();
             NodeStatus leader = cluster.awaitLeader(ELECTION_PATIENCE);
-            NodeStatus answer = members == null ? leader : QuorumChange.during(cluster, NodeRole.SEQUENCER, () -> change(cluster, leader));
+            NodeStatus answer = members == null
+                    ? leader
+                    : QuorumChange.during(cluster, NodeRole.SEQUENCER, () -> change(cluster, leader));
             out().println("Members: " + String.join(", ", answer.texts("members")));
             return 0;
         }

@@ -83,10 +83,16 @@ public final class StatusCommand extends ClusterCommand {
     }
 
     private static void warnOfHalt(List<NodeStatus> statuses, PrintWriter out) {
-        statuses.stream().mapToLong(status -> status.number("halted_at")).filter(sequence -> sequence > 0).max().ifPresent(sequence -> out.printf(
-                "%s halted at record %d: see docs/runbooks/poisoned-record.md.%n",
-                statuses.stream().anyMatch(status -> status.number("certified") >= sequence) ? "Some replicas are" : "Trading is",
-                sequence));
+        statuses.stream()
+                .mapToLong(status -> status.number("halted_at"))
+                .filter(sequence -> sequence > 0)
+                .max()
+                .ifPresent(sequence -> out.printf(
+                        "%s halted at record %d: see docs/runbooks/poisoned-record.md.%n",
+                        statuses.stream().anyMatch(status -> status.number("certified") >= sequence)
+                                ? "Some replicas are"
+                                : "Trading is",
+                        sequence));
     }
 
     private static void warnOfShortDisks(List<NodeStatus> statuses, PrintWriter out) {

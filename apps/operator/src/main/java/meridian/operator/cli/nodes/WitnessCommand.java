@@ -1,5 +1,4 @@
 package meridian.operator.cli.nodes;
-import meridian.operator.upgrade.QuorumChange;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.upgrade.Maintenance;
+import meridian.operator.upgrade.QuorumChange;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.sbe.RejectReason;
@@ -53,7 +53,7 @@ public final class WitnessCommand extends OperatorCommand {
         requireEnoughLeft(witnesses, changes);
         for (Change change : changes) {
             List<Integer> before = witnesses;
-witnesses = QuorumChange.during(cluster, NodeRole.MATCHING, () -> apply(before, change));
+            witnesses = QuorumChange.during(cluster, NodeRole.MATCHING, () -> apply(before, change));
         }
         List<String> names = witnessIds().stream()
                 .map(id -> cluster.config().node(id).map(NodeConfig::name).orElse("node " + id))

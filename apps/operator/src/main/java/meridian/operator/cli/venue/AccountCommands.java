@@ -1,13 +1,13 @@
 package meridian.operator.cli.venue;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Optional;
-import meridian.platform.NodeConfig;
-import meridian.operator.cluster.Cluster;
-
 import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
+import meridian.operator.cluster.Cluster;
 import meridian.operator.venue.NewPassword;
+import meridian.platform.NodeConfig;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
 import picocli.CommandLine.Command;
@@ -131,7 +131,8 @@ public final class AccountCommands {
             } catch (QueryException | OperatorException unknown) {
                 Cluster cluster = venue().cluster();
                 for (NodeConfig replica : cluster.config().replicas()) {
-                    Optional<JsonNode> said = cluster.view(replica, "session-kind?session=" + changedSessionId, JsonNode.class);
+                    Optional<JsonNode> said =
+                            cluster.view(replica, "session-kind?session=" + changedSessionId, JsonNode.class);
                     if (said.isPresent()) {
                         return SessionKind.valueOf(said.get().path("kind").asText());
                     }
