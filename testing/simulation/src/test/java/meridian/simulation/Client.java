@@ -36,6 +36,7 @@ final class Client implements SessionListener {
     private InetSocketAddress frontEnd;
 
     private boolean hasQuit;
+    private long responseAtLogin;
     private long lastRequestId;
     private long lastResponse;
     private byte[] lastRequest;
@@ -130,7 +131,7 @@ final class Client implements SessionListener {
             lastRequestId++;
             waits.onRequest(sessionId, lastRequestId);
             lastRequest = Messages.copy(request, offset, length);
-            oracle.onRequestMade(sessionId, lastRequest, lastResponse);
+            oracle.onRequestMade(sessionId, lastRequest, responseAtLogin);
         }
     }
 
@@ -164,6 +165,7 @@ final class Client implements SessionListener {
     @Override
     public void onReady(InetSocketAddress gateway) {
         frontEnd = gateway;
+        responseAtLogin = lastResponse;
         waits.onLogin(sessionId, gateway);
         trace.note("session " + sessionId, "login", "at port " + gateway.getPort());
     }

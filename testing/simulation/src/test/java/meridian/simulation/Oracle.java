@@ -43,7 +43,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * undamaged core computes. Whatever anybody says before its entry is committed finds nothing here to match.
  */
 final class Oracle implements RecordHandler {
-    /** @param heardOf the record of the last response that its client had */
+    /** @param heardOf the record of the last login that its client had completed */
     private record Made(byte[] request, long heardOf) {}
 
     private final Trace trace;
