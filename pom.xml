@@ -208,10 +208,12 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <compilerArgs combine.children="append">
+              <!-- Without -Werror, so that one module's findings do not hide those of the next. -->
+              <compilerArgs combine.self="override">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepExcludedPaths:${lint.excluded}</arg>
+                <!-- A comment may consist of a tag: a summary would often only repeat the name. -->
+                <arg>-Xplugin:ErrorProne -Xep:MissingSummary:OFF -XepExcludedPaths:${lint.excluded}</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

@@ -30,6 +30,7 @@ final class ArchiveClock {
     }
 
     /** A core that waits for room sees neither time pass nor the period change, which are what make room. So another is asked. */
+    @SuppressWarnings("FutureReturnValueIgnored") // If one replica does not answer, the next is asked in its turn.
     void poll(long nowNanos) {
         if (nowNanos - dueNanos < 0) {
             return;

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 import meridian.migration.Tables;
+import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -51,7 +52,7 @@ final class OldCore {
         return Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
             message.wrap((byte[]) byteArray.on(arguments[3]));
             outputs.onOutput(
-                    OldChunk.CHANNELS.get(((Enum<?>) arguments[0]).ordinal()),
+                    Channel.valueOf(((Enum<?>) arguments[0]).name()),
                     (int) arguments[1],
                     (long) arguments[2],
                     message,

@@ -56,6 +56,6 @@ final class ReadAhead {
             seenLogout |= length > 0 && waiting.getByte(at + Short.BYTES) == LOGOUT_REQUEST;
             at += Short.BYTES + length;
         }
-        unscannedBytes = end - at;
+        unscannedBytes = (long) end - at;
     }
 }

@@ -89,6 +89,7 @@ class MakersTest {
 
     /** The number comes from a8213a42. If this fails, figures can no longer be compared with that release's: undo the change. */
     @Test
+    @SuppressWarnings("EnumOrdinal") // That is how the number was made.
     void withoutTheirKeysAWorkloadKeepsItsTraffic() throws IOException {
         Workload workload = WorkloadFile.parse(shipped("chaos-25"));
         Timeline timeline = new Timeline(workload.phases());
