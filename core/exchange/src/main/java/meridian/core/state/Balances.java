@@ -7,11 +7,13 @@ import meridian.core.store.Store;
 public final class Balances extends AccountTable {
     private final Assets assets;
     private final AccountSet changed;
+    private final TouchedAccounts touchedAccounts;
     private final Balance asked = new Balance(this);
 
-    Balances(Store store, Accounts accounts, Assets assets, AccountSet changed) {
+    Balances(Store store, Accounts accounts, Assets assets, AccountSet changed, TouchedAccounts touchedAccounts) {
         super(store, Balance.LAYOUT, accounts, accounts.places);
         this.changed = changed;
+        this.touchedAccounts = touchedAccounts;
         this.assets = assets;
     }
 
@@ -33,6 +35,7 @@ public final class Balances extends AccountTable {
         }
         if (asset == Assets.MARGIN_ASSET) {
             changed.add(account);
+            touchedAccounts.add(account);
         }
         return after;
     }

@@ -33,7 +33,8 @@ public final class State {
     /** Accounts whose equity may have changed, other than by the marks, since the cover was last worked out. */
     public final AccountSet changed = new AccountSet(store);
 
-    public final Balances balances = store.add(new Balances(store, accounts, assets, changed));
+    public final TouchedAccounts touched = new TouchedAccounts();
+    public final Balances balances = store.add(new Balances(store, accounts, assets, changed, touched));
     public final Positions positions = store.add(new Positions(store, accounts));
     final Levels levels = store.add(new Levels(store));
     public final Orders orders = store.add(new Orders(this));

@@ -14,6 +14,7 @@ import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Ticket;
+import meridian.core.state.TouchedAccounts;
 import meridian.core.state.Venue;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
@@ -30,6 +31,7 @@ final class Risk {
     private final Margin margin;
     private final RiskWatch riskWatch;
     private final AccountSet changed;
+    private final TouchedAccounts touched;
 
     Risk(State state, Margin margin) {
         this.venue = state.venue;
@@ -38,6 +40,7 @@ final class Risk {
         this.margin = margin;
         this.riskWatch = state.riskWatch;
         this.changed = state.changed;
+        this.touched = state.touched;
     }
 
     /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
@@ -107,6 +110,7 @@ final class Risk {
             return;
         }
         changed.add(order.account());
+        touched.add(order.account());
         ticket.held.hold(hold(instrument, side, order.price(), order.reservedMark(), quantity)
                 - hold(instrument, side, order.price(), order.reservedMark(), before));
         if (instrument.isPerpetual()) {

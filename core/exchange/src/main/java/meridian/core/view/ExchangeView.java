@@ -3,6 +3,7 @@ package meridian.core.view;
 import static meridian.core.store.Table.NONE;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.core.state.Account;
@@ -159,6 +160,38 @@ public abstract class ExchangeView {
     /** How many orders a liquidation of the account would begin by cancelling: none, unless it has a position. */
     public final int ordersBeforeLiquidating(int accountId) {
         return account.find(accountId) && !account.isFlat() ? account.openOrders() : 0;
+    }
+
+    /**
+     * Adds the IDs of all accounts whose margin may have changed, other than by a price, since this very set was last given to
+     * this copy of the core. The first time, that is every account.
+     */
+    public final void addTouchedAccountsTo(BitSet accountIds) {
+        if (!state.touched.addTo(accountIds)) {
+            for (int place = 1; place <= accounts(); place++) {
+                accountIds.set(accountAt(place));
+            }
+        }
+    }
+
+    /** Visits each perpetual on which an account has a position or an open order. It allocates nothing. */
+    public final void forEachPosition(int accountId, PositionVisitor visitor) {
+        for (int id = state.positions.nextId(accountId, 0); id != 0; id = state.positions.nextId(accountId, id)) {
+            Instrument perpetual = state.instruments.listed(id);
+            long size = position.find(accountId, id).size();
+            visitor.onPosition(
+                    id,
+                    size,
+                    position.cost(),
+                    perpetual.down(perpetual.markPrice(), size),
+                    position.unrealised(perpetual),
+                    position.buys() != 0 || position.sells() != 0);
+        }
+    }
+
+    /** Of a listed instrument, in millionths of a price unit. */
+    public final long fundingIndex(int instrumentId) {
+        return state.instruments.listed(instrumentId).fundingIndex();
     }
 
     /** The lowest ID above this one of a perpetual on which the account may have a position, or 0. */

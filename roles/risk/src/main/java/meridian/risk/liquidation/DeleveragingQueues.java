@@ -1,13 +1,17 @@
 package meridian.risk.liquidation;
 
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import meridian.core.view.PositionView;
 import meridian.risk.liquidation.Ranking.BookSide;
 
 /**
- * A {@link Ranking} takes a look at every account, so it is made only on demand, in steps, and in one pass with all others that
+ * A {@link Ranking} takes a look at every account that has changed, so it is made only on demand, in steps, and in one pass with all others that
  * are wanted. One that is in use is made again after a second, and serves until then.
  */
 final class DeleveragingQueues {
@@ -16,17 +20,25 @@ final class DeleveragingQueues {
     /** With many millions of positions, a pass takes longer than a margin lasts. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Sorting stops for the step after this many, so that queries and proposals are not held up. */
+    private static final int HOLDERS_PER_STEP = 16_384;
+
     private record Kept(Ranking ranking, long madeAtNanos) {}
 
-    private final Looks looks;
+    private final Holdings holdings;
+    private final RankingPass pass;
+    private final ScoredHolders scratch = new ScoredHolders();
+    private final Queue<BookSide> unsorted = new ArrayDeque<>();
     // Looks use these two as well as the role's thread.
     private final Map<BookSide, Kept> finished = new ConcurrentHashMap<>();
     private final Map<BookSide, Long> wantedSinceNanos = new ConcurrentHashMap<>();
-    private RankingPass pass;
-    private long nowNanos;
+    private final Set<BookSide> rankedSinceReading = new HashSet<>();
+    private long readAtNanos;
+    private boolean reading;
 
-    DeleveragingQueues(Looks looks) {
-        this.looks = looks;
+    DeleveragingQueues(Holdings holdings, RankingPass pass) {
+        this.holdings = holdings;
+        this.pass = pass;
     }
 
     /** The holders of the other side, or null until they have been ranked. For a look. */
@@ -46,26 +58,37 @@ final class DeleveragingQueues {
         return askedNanos - wantedSinceNanos.getOrDefault(side, askedNanos) > PATIENCE_NANOS;
     }
 
-    void step(long stepNanos) {
-        nowNanos = stepNanos;
+    void step(long nowNanos) {
         finished.values().removeIf(kept -> nowNanos - kept.madeAtNanos() > KEEP_NANOS);
-        if (pass == null && !wantedSinceNanos.isEmpty()) {
-            pass = new RankingPass(wantedSinceNanos.keySet());
+        if (!reading && unsorted.isEmpty() && !wantedSinceNanos.isEmpty()) {
+            begin(nowNanos);
         }
-        RankingPass sliced = pass;
-        if (sliced != null) {
-            looks.ask(sliced::nextSlice, last -> onSlice(sliced, last));
+        if (reading && pass.step()) {
+            reading = false;
+            readAtNanos = nowNanos;
+            rankedSinceReading.clear();
+            holdings.revalue();
+            unsorted.addAll(wantedSinceNanos.keySet());
+        }
+        for (int sorted = 0; sorted < HOLDERS_PER_STEP && !unsorted.isEmpty(); ) {
+            BookSide side = unsorted.remove();
+            Ranking ranking = holdings.rank(side, scratch);
+            sorted += ranking.holders();
+            finished.put(side, new Kept(ranking, readAtNanos));
+            rankedSinceReading.add(side);
+            wantedSinceNanos.remove(side);
         }
     }
 
-    /** Several slices are on their way at once, so some may follow the last. Those change nothing. */
-    private void onSlice(RankingPass sliced, boolean last) {
-        if (last && sliced == pass) {
-            pass = null;
-            sliced.holders().forEach((side, holders) -> {
-                finished.put(side, new Kept(new Ranking(side, holders), nowNanos));
-                wantedSinceNanos.remove(side);
-            });
+    /** In a crash one side after another is wanted. A pass serves each once for a second, or passes would never pause. */
+    private void begin(long nowNanos) {
+        if (!rankedSinceReading.isEmpty() && nowNanos - readAtNanos < RENEW_NANOS) {
+            unsorted.addAll(wantedSinceNanos.keySet());
+            unsorted.removeAll(rankedSinceReading);
+        }
+        reading = unsorted.isEmpty();
+        if (reading) {
+            pass.begin();
         }
     }
 }

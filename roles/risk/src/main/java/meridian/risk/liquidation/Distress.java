@@ -36,8 +36,8 @@ record Distress(int accountId, MarginView margin, boolean urgent, boolean outOfD
     }
 
     /** About how much of a position of this value must be closed for the equity to come to this margin. */
-    double shareToClose(long value, double wantedMargin) {
-        double freedByAll = wantedMargin * value / Math.max(1, margin.gross());
+    double shareToClose(long value, double wantedMargin, double penaltyRate) {
+        double freedByAll = Math.max(1, (wantedMargin / Math.max(1, margin.gross()) - penaltyRate) * value);
         return margin.equity() < 0 ? 1 : Math.min(1, Math.max(1, wantedMargin - margin.equity()) / freedByAll);
     }
 }

@@ -127,7 +127,7 @@ final class DistressedAccount {
             messages += proposal.messages();
             value += value(next);
             boolean tooLittle = distress.urgent()
-                    && distress.shareToClose(value, distress.margin().maintenance() / 2.0) == 1;
+                    && distress.shareToClose(value, distress.margin().maintenance() / 2.0, 0) == 1;
             next = tooLittle && messages < enoughMessages ? nextPosition(positions) : null;
         }
         return proposals;
@@ -155,10 +155,11 @@ final class DistressedAccount {
         // The core deleverages only below half of maintenance, but then goes a quarter of the way to initial margin.
         MarginView margin = distress.margin();
         long size = Math.abs(position.size());
-        long least = (long) Math.ceil(size * distress.shareToClose(value(position), margin.maintenance() / 2.0));
-        long most = (long) Math.ceil(
-                size * distress.shareToClose(value(position), 0.75 * margin.maintenance() + 0.25 * margin.initial()));
+        long least = (long) Math.ceil(size * distress.shareToClose(value(position), margin.maintenance() / 2.0, 0));
         Ranking ranking = deleveraging.against(position, nowNanos);
+        double penaltyRate = ranking == null ? 0 : ranking.penaltyRate(core);
+        double wantedMargin = 0.75 * margin.maintenance() + 0.25 * margin.initial();
+        long most = (long) Math.ceil(size * distress.shareToClose(value(position), wantedMargin, penaltyRate));
         boolean lastChance = ranking == null ? cannotWaitForRanking(distress, position, nowNanos) : distress.isDire();
         int[] names = ranking == null ? NOBODY : ranking.take(core, size, least, most, !lastChance);
         if (!lastChance || names.length == Ranking.MOST_NAMES && !distress.outOfDate()) {

@@ -16,7 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Finds accounts below their maintenance margin and proposes their liquidation. The core judges each proposal afresh,
  * so one that is late or made twice does no harm, and risk replicas need not know of each other.
  *
- * <p>It reads the core only through looks: in each step one slice of the {@link Scan}, one of a ranking, and a few accounts. Their
+ * <p>It reads the core only through looks: in each step one for the {@link MarginWatch}, one for a ranking, and a few accounts. Their
  * answers are certified, which matters because the core cannot check the ranking of counterparties.
  *
  * <p>It goes on while its replica is behind, since in a falling market every replica may be. After a second of that, it adds a {@link RollCall}.
@@ -28,13 +28,15 @@ public final class Liquidator {
     /** Until then, what it sees is too recent for an account to have gone from its maintenance margin to half of that. */
     private static final long LONG_BEHIND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final int REVIEWS_PER_STEP = 128;
+    private static final int REVIEWS_PER_STEP = 384;
     /** Being looked at, or waiting for their proposal's turn. */
-    private static final int MOST_UNDER_REVIEW = 1_024;
-    /** 32,000 a second, which gives each of 60,000 accounts a turn before a fall of 1% a second has used up half of its margin. */
-    private static final int MESSAGES_PER_STEP = 64;
+    private static final int MOST_UNDER_REVIEW = 4_096;
+    /** 96,000 a second, so that 25,000 accounts which one price has put under all have a turn within half a second. */
+    private static final int MESSAGES_PER_STEP = 192;
+    /** Every replica pays for each name in a roll call. */
+    private static final int ROLL_CALLS_PER_STEP = 32;
     /** About what can be sent before the first result is back. The accounts under review share it. */
-    private static final int MESSAGES_PER_ROUND_TRIP = 8 * MESSAGES_PER_STEP;
+    private static final int MESSAGES_PER_ROUND_TRIP = 512;
     /** As many as one position may take anyway, so that decoys cannot slow an account that has many. */
     private static final int LEAST_SHARE = 32;
 
@@ -45,7 +47,7 @@ public final class Liquidator {
 
     private final Proposer proposer;
     private final Looks looks;
-    private final Scan scan;
+    private final MarginWatch watch;
     private final RollCall rollCall;
     private final DeleveragingQueues deleveraging;
     private final ReviewQueue urgent = new ReviewQueue();
@@ -62,7 +64,6 @@ public final class Liquidator {
     private long stepAtNanos;
     private long currentAtNanos;
     private long stepsBehind;
-    private long scanRestsUntilNanos;
     private int underReview;
     private int messagesLeft;
 
@@ -76,12 +77,12 @@ public final class Liquidator {
     public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
         looks = new Looks(proposer, nowNanos);
-        scan = new Scan(nowNanos);
         rollCall = new RollCall(nowNanos);
-        deleveraging = new DeleveragingQueues(looks);
+        Holdings holdings = new Holdings();
+        watch = new MarginWatch(looks, holdings, rollCall, this::onDistress, nowNanos);
+        deleveraging = new DeleveragingQueues(holdings, new RankingPass(looks, watch));
         stepAtNanos = nowNanos;
         currentAtNanos = nowNanos;
-        scanRestsUntilNanos = nowNanos;
     }
 
     /** Returns the proposals sent. Looking does not count as work, so that an idle replica sleeps between steps. */
@@ -103,24 +104,20 @@ public final class Liquidator {
     /** How long it can do without a poll. */
     public long idleNanos() {
         return distressed() == 0 && currentAtNanos - stepAtNanos >= 0
-                ? Math.max(STEP_NANOS, scanRestsUntilNanos - stepAtNanos)
+                ? Math.max(STEP_NANOS, watch.idleNanos(stepAtNanos))
                 : STEP_NANOS;
     }
 
-    /** It leaves half of the messages to proposals. */
     private void callRoll(long nowNanos) {
         rollCall.step(nowNanos);
-        int most = isLongBehind(nowNanos) ? MESSAGES_PER_STEP / 2 : 0;
+        int most = isLongBehind(nowNanos) ? ROLL_CALLS_PER_STEP : 0;
         for (int sent = 0; sent < most && rollCall.isDue() && proposer.hasRoom(); sent++) {
             send(rollCall.next(most - sent));
         }
     }
 
     private void step(boolean current, long nowNanos) {
-        if (nowNanos - scanRestsUntilNanos >= 0) {
-            boolean anyDistressed = distressed() > 0;
-            looks.ask(core -> scan.next(core, nowNanos, anyDistressed), this::onSlice);
-        }
+        watch.step(nowNanos, distressed() > 0);
         if (current || ++stepsBehind % STEPS_PER_RANKING_WHILE_BEHIND == 0) {
             deleveraging.step(nowNanos);
         }
@@ -138,16 +135,11 @@ public final class Liquidator {
     }
 
     /** An account that has become urgent, or has grown, starts afresh, which ends any rest. */
-    private void onSlice(Scan.Slice slice) {
-        scanRestsUntilNanos = slice.restUntilNanos();
-        rollCall.add(slice.newAccounts());
-        rollCall.weigh(slice.busy());
-        for (Distress found : slice.distressed()) {
-            ReviewQueue queue = found.urgent() || urgent.has(found.accountId()) ? urgent : others;
-            if (queue.lacks(found)) {
-                others.remove(found.accountId());
-                queue.add(new DistressedAccount(deleveraging, found.accountId(), stepAtNanos), found);
-            }
+    private void onDistress(Distress found) {
+        ReviewQueue queue = found.urgent() || urgent.has(found.accountId()) ? urgent : others;
+        if (queue.lacks(found)) {
+            others.remove(found.accountId());
+            queue.add(new DistressedAccount(deleveraging, found.accountId(), stepAtNanos), found);
         }
     }
 

@@ -1,11 +1,6 @@
 package meridian.risk.liquidation;
 
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
 import meridian.core.Core;
-import meridian.core.view.MarginView;
-import meridian.core.view.PositionView;
 import meridian.protocol.sbe.LiquidateEncoder;
 import org.agrona.collections.IntArrayList;
 
@@ -14,9 +9,6 @@ import org.agrona.collections.IntArrayList;
  * handed out, so that proposals which are on their way together do not all name the same few. Once made, only looks may touch it.
  */
 final class Ranking {
-    private static final Comparator<Holder> FIRST_TO_GO =
-            Comparator.comparingDouble(Holder::score).reversed().thenComparingInt(Holder::accountId);
-
     static final int NAMES_PER_MESSAGE = LiquidateEncoder.counterpartiesLength();
     static final int MOST_NAMES = 32 * NAMES_PER_MESSAGE;
     /** Holders below this share of a position come last, so that dust cannot use up a proposal's names. */
@@ -34,8 +26,6 @@ final class Ranking {
         }
     }
 
-    record Holder(int accountId, double score, long size) {}
-
     private final BookSide side;
     // By place in the order of score.
     private final int[] accountIds;
@@ -47,27 +37,35 @@ final class Ranking {
     private int firstByScore;
     private int firstBySize;
     private int takes;
+    private int penaltyBps = -1;
 
-    Ranking(BookSide side, List<Holder> holders) {
+    Ranking(BookSide side, int[] accountIds, long[] sizes, int[] bySize) {
         this.side = side;
-        List<Holder> ranked = holders.stream().sorted(FIRST_TO_GO).toList();
-        accountIds = ranked.stream().mapToInt(Holder::accountId).toArray();
-        left = ranked.stream().mapToLong(Holder::size).toArray();
-        namedIn = new int[left.length];
-        bySize = IntStream.range(0, left.length)
-                .boxed()
-                .sorted(Comparator.comparingLong(place -> -left[place]))
-                .mapToInt(Integer::intValue)
-                .toArray();
+        this.accountIds = accountIds;
+        this.bySize = bySize;
+        left = sizes;
+        namedIn = new int[sizes.length];
+    }
+
+    /** The core closes enough to pay the penalty too. If that were not handed out, later proposals would name holders who have gone. */
+    double penaltyRate(Core core) {
+        if (penaltyBps < 0) {
+            penaltyBps = core.instrument(side.instrumentId()).listing().liquidationFeeBps();
+        }
+        return penaltyBps / 1e4;
+    }
+
+    int holders() {
+        return accountIds.length;
     }
 
     /** Return times leverage. A loss is divided by leverage instead, so that more leverage always ranks earlier. */
-    static double score(PositionView position, MarginView margin) {
-        if (margin.equity() <= 0) {
+    static double score(double profit, double cost, double gross, double equity) {
+        if (equity <= 0) {
             return Double.NEGATIVE_INFINITY;
         }
-        double gain = (double) position.unrealised() / Math.max(1, Math.abs(position.cost()));
-        double leverage = (double) margin.gross() / margin.equity();
+        double gain = profit / Math.max(1, cost);
+        double leverage = gross / equity;
         return gain >= 0 ? gain * leverage : gain / leverage;
     }
 

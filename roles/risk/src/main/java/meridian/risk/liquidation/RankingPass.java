@@ -1,55 +1,58 @@
 package meridian.risk.liquidation;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import meridian.core.Core;
-import meridian.core.view.MarginView;
-import meridian.core.view.PositionView;
-import meridian.risk.liquidation.Ranking.BookSide;
-import meridian.risk.liquidation.Ranking.Holder;
 
-/** Finds and scores the holders of some sides, a slice at a time. Only looks touch it until it is done. */
+/** Brings {@link Holdings} up to date for a ranking. It reads the accounts that have changed, a slice at a time. */
 final class RankingPass {
-    private static final int EFFORT_PER_SLICE = 8_192;
-    private static final int EFFORT_PER_HOLDER = 4;
+    private static final int ROWS_PER_SLICE = 4_096;
 
-    private final Map<BookSide, List<Holder>> holders = new HashMap<>();
-    private int nextPlace = 1;
-    private boolean done;
+    private final Looks looks;
+    private final MarginWatch watch;
+    private final Deque<Readings> spareReadings = new ArrayDeque<>();
+    // While any slice is on its way, only looks touch these two.
+    private final BitSet accounts = new BitSet();
+    private int nextAccount;
 
-    RankingPass(Collection<BookSide> sides) {
-        sides.forEach(side -> holders.put(side, new ArrayList<>()));
+    private int slicesOnTheirWay;
+    private boolean allRead;
+
+    RankingPass(Looks looks, MarginWatch watch) {
+        this.looks = looks;
+        this.watch = watch;
     }
 
-    Map<BookSide, List<Holder>> holders() {
-        return holders;
+    void begin() {
+        accounts.clear();
+        watch.addUnguardedTo(accounts);
+        nextAccount = accounts.nextSetBit(0);
+        allRead = nextAccount < 0;
     }
 
-    /** Returns whether it is done. */
-    boolean nextSlice(Core core) {
-        for (int effort = 0; effort < EFFORT_PER_SLICE && !done; ) {
-            done = nextPlace > core.accounts();
-            effort += done ? 0 : 1 + rank(core, core.accountAt(nextPlace++));
+    /** Returns whether it is done, and may begin again. */
+    boolean step() {
+        if (!allRead) {
+            Readings slice = spareReadings.isEmpty() ? new Readings() : spareReadings.pop();
+            slicesOnTheirWay++;
+            looks.ask(core -> read(core, slice), last -> onSlice(slice, last));
         }
-        return done;
+        return allRead && slicesOnTheirWay == 0;
     }
 
-    /** Returns the effort. */
-    private int rank(Core core, int accountId) {
-        int effort = 0;
-        MarginView margin = null;
-        for (int id = core.nextPosition(accountId, 0); id != 0; id = core.nextPosition(accountId, id)) {
-            List<Holder> side = holders.get(new BookSide(id, Long.signum(core.positionSize(accountId, id))));
-            effort += side == null ? 1 : EFFORT_PER_HOLDER;
-            if (side != null) {
-                margin = margin == null ? core.margin(accountId) : margin;
-                PositionView position = core.position(accountId, id);
-                side.add(new Holder(accountId, Ranking.score(position, margin), Math.abs(position.size())));
-            }
+    private boolean read(Core core, Readings slice) {
+        for (; nextAccount >= 0 && slice.rows() < ROWS_PER_SLICE; nextAccount = accounts.nextSetBit(nextAccount + 1)) {
+            slice.read(core, nextAccount);
         }
-        return effort;
+        return nextAccount < 0;
+    }
+
+    private void onSlice(Readings slice, boolean last) {
+        slicesOnTheirWay--;
+        allRead |= last;
+        watch.onReadings(slice);
+        slice.clear();
+        spareReadings.push(slice);
     }
 }

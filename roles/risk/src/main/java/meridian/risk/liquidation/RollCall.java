@@ -16,7 +16,7 @@ import org.agrona.collections.IntArrayList;
  */
 final class RollCall {
     /** A whole message of accounts with no more than this cannot use up the core's work with their orders. */
-    static final int FEW_ORDERS = 80;
+    private static final int FEW_ORDERS = 80;
 
     /** Half of the core's work for a message. The rest is for executions. */
     private static final int MOST_ORDERS_AHEAD = 5_000;
@@ -46,14 +46,12 @@ final class RollCall {
         }
     }
 
-    /** @param busy as in {@link Scan.Slice} */
-    void weigh(IntArrayList busy) {
-        for (int index = 0; index < busy.size(); index += 2) {
-            if (busy.getInt(index + 1) == 0) {
-                orders.remove(busy.getInt(index));
-            } else {
-                orders.put(busy.getInt(index), busy.getInt(index + 1));
-            }
+    /** @param toCancel how many orders a liquidation of the account would begin with */
+    void weigh(int accountId, int toCancel) {
+        if (toCancel > FEW_ORDERS) {
+            orders.put(accountId, toCancel);
+        } else {
+            orders.remove(accountId);
         }
     }
 

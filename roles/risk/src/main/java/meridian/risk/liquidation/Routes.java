@@ -12,7 +12,7 @@ import org.agrona.DirectBuffer;
  * been overtaken, and it is made again.
  */
 final class Routes {
-    private static final long MOST_PENDING_BYTES = 64 << 10;
+    private static final long MOST_PENDING_BYTES = 256 << 10;
     private static final long MOST_PENDING_PATIENTLY_BYTES = 8 << 20;
 
     /** Twice what a roll call of 60,000 accounts takes. */

@@ -302,8 +302,8 @@ class RiskTest {
                     venue.replicas.stream().map(replica -> replica.submitted).toList();
             venue.run(10);
             assertThat(venue.replicas)
-                    .as("32,000 a second")
-                    .allMatch(replica -> replica.submitted - before.get(venue.replicas.indexOf(replica)) <= 320);
+                    .as("96,000 a second")
+                    .allMatch(replica -> replica.submitted - before.get(venue.replicas.indexOf(replica)) <= 960);
         }
         assertThat(venue.replicas).allMatch(replica -> replica.submitted > 0);
 
