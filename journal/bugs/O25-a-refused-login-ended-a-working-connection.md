@@ -19,6 +19,8 @@ The question is now a probe, whose answer tells the two apart (`Replay.PROBE`). 
 At first a login still went ahead after 100 ms without an answer, for fear of holding up failovers. But it cannot be accepted without that very response, so going ahead saved only one read. It now waits,
 and has its password and the session's holder checked again every 100 ms. Taking silence for a refusal would have been shorter, but a merely slow archive would then have kept the client out.
 
+That added a round trip to every move, which `SlowVenueTest` noticed over slow links. So the replica that checks the password now also says whether it has the first response in memory, and only the rest are probed.
+
 ## Test
 
 `LoginTest.soDoesOneWhoseResponseIsOutOfReach` and the case after it, which failed before, and `orIsSlowToBeFoundOutOfReach`, which was expected to fail.

@@ -2,6 +2,7 @@ package meridian.replica;
 
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
+import org.agrona.DirectBuffer;
 
 /** Certified output that has already gone by: recent output from memory, and older output from the archive. */
 public interface History {
@@ -11,6 +12,33 @@ public interface History {
      * {@code onEnd} or {@code onGone}.
      */
     void read(Channel channel, int key, long from, int limit, Reader reader);
+
+    /** Whether the message can be had with no wait for an archive. */
+    default boolean hasAtHand(Channel channel, int key, long number) {
+        var probe = new Reader() {
+            private boolean found;
+            private boolean wanted = true;
+
+            @Override
+            public void onOutput(Channel of, int stream, long at, DirectBuffer message, int offset, int length) {
+                found = true;
+            }
+
+            @Override
+            public void onEnd() {}
+
+            @Override
+            public void onGone(long oldestRetained) {}
+
+            @Override
+            public boolean isWanted() {
+                return wanted;
+            }
+        };
+        read(channel, key, number, 1, probe);
+        probe.wanted = false;
+        return probe.found;
+    }
 
     interface Reader extends OutputHandler {
         /** This read is over. If it brought nothing, the output cannot be had just now; ask again shortly. */

@@ -298,7 +298,7 @@ class RejoinTest {
             cluster.await("it to wait", () -> cluster.whyNotReady(newcomer).contains("not a member"));
             assertThat(cluster.votersClaimedBy(newcomer)).isZero();
         }
-        cluster.post(cluster.leader(), "/admin/members", Map.of("set", String.join(",", cluster.names())));
+        cluster.changeMembers(cluster.names());
         cluster.awaitAllReady();
         assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(cluster.names());
         assertThat(cluster.votersClaimedBy(cluster.leader()))

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
 import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
 import meridian.platform.Miniature;
 import meridian.platform.NodeRole;
@@ -169,7 +170,16 @@ final class ResponseRouter implements Role {
                                 claim.sessionId(),
                                 verdict,
                                 lostOrders.beforeNewestLogin(claim.sessionId()),
+                                hasFirstResponse(claim, verdict),
                                 replica.venueNanos())
                         .answer(question));
+    }
+
+    private boolean hasFirstResponse(LoginClaim claim, LoginVerdict verdict) {
+        return verdict.admits()
+                && verdict.holder() != 0
+                && claim.firstResponse() > 0
+                && claim.firstResponse() <= verdict.lastResponse()
+                && replica.history().hasAtHand(Channel.RESPONSE, claim.sessionId(), claim.firstResponse());
     }
 }

@@ -37,15 +37,19 @@ final class WasteLedger {
         }
     }
 
-    Standing standing(int sessionId, LoginVerdict verdict, int ordersLost, long venueNanos) {
+    Standing standing(int sessionId, LoginVerdict verdict, int ordersLost, boolean hasFirstResponse, long venueNanos) {
         if (!verdict.admits()) {
-            return new Standing(verdict, 0, 0, 0);
+            return new Standing(verdict, 0, 0, 0, false);
         }
         long recentLogins =
                 (logins.owedNanos(sessionId, venueNanos) + Waste.PROBATION_NANOS - 1) / Waste.PROBATION_NANOS;
         long owedNanos = wasted.owedNanos(sessionId, venueNanos)
                 + (recentLogins > Waste.QUICK_LOGINS ? overRateLimit.owedNanos(sessionId, venueNanos) : 0);
         return new Standing(
-                verdict, (int) (Math.min(LARGEST_NANOS, owedNanos) / UNIT_NANOS), (int) recentLogins, ordersLost);
+                verdict,
+                (int) (Math.min(LARGEST_NANOS, owedNanos) / UNIT_NANOS),
+                (int) recentLogins,
+                ordersLost,
+                hasFirstResponse);
     }
 }

@@ -35,17 +35,18 @@ record LoginAttempt(Connection connection, LoginRequest request, int sessionId, 
     }
 
     void askStanding(ReplicaPair replicas, BooleanSupplier wanted, Consumer<Standing> then) {
-        replicas.ask(Standing.TOPIC, new LoginClaim(sessionId, request.password()).encode(), new Asker() {
-            @Override
-            public void onAnswer(DirectBuffer answer, int offset, int length) {
-                then.accept(Standing.decode(answer, offset));
-            }
+        replicas.ask(
+                Standing.TOPIC, new LoginClaim(sessionId, request.password(), firstResponse()).encode(), new Asker() {
+                    @Override
+                    public void onAnswer(DirectBuffer answer, int offset, int length) {
+                        then.accept(Standing.decode(answer, offset));
+                    }
 
-            @Override
-            public boolean isWanted() {
-                return wanted.getAsBoolean();
-            }
-        });
+                    @Override
+                    public boolean isWanted() {
+                        return wanted.getAsBoolean();
+                    }
+                });
     }
 
     void tryAgain(String reason) {

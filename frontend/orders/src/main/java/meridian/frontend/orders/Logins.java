@@ -231,7 +231,10 @@ final class Logins {
         } else if (standing.logsInOften() && rationed.incrementAndGet(attempt.sessionId()) > RATION) {
             // Not kept for later, when it would evict a newer login made elsewhere.
             attempt.tryAgain("this session logs in too often");
-        } else if (verdict.holder() == 0 || first == 0 || first == verdict.lastResponse() + 1) {
+        } else if (verdict.holder() == 0
+                || first == 0
+                || first == verdict.lastResponse() + 1
+                || standing.hasFirstResponse()) {
             offer(attempt, verdict, isStale(attempt));
         } else if (first > verdict.lastResponse()) {
             // Only a login's own LoggedIn can tell the future from a replica's lag, so this is never final.

@@ -321,13 +321,16 @@ class LoginTest {
         assertThat(client.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
     }
 
-    @Test
-    void aLaggingFrontEndGivesNothingForAPasswordThatHasBeenChanged() {
+    /** A login that overtakes the first connection's logout ends that connection itself. */
+    @ParameterizedTest
+    @CsvSource({"2, 2", "0, 1"})
+    void aLaggingFrontEndGivesNothingForAPasswordThatHasBeenChanged(int millisLater, int logouts) {
         BareClient earlier = loggedIn(venue, 1, ALICE, 0);
         earlier.orders(1, 10);
         venue.runMillis(10);
         venue.holdBackReplicasOf(2);
         venue.changePassword(ALICE, "brand.new");
+        venue.runMillis(millisLater);
         BareClient thief = loggedIn(venue, 2, ALICE, 1);
         venue.releaseReplicas();
         venue.runMillis(20);
@@ -340,7 +343,7 @@ class LoginTest {
         assertThat(earlier.lastNotice().code()).isEqualTo(Code.LOGGED_OUT);
         assertThat(venue.count(RecordKind.LOGOUT, ALICE))
                 .as("one for each connection")
-                .isEqualTo(2);
+                .isEqualTo(logouts);
     }
 
     @ParameterizedTest
