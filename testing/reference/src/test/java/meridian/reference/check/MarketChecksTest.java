@@ -149,7 +149,8 @@ class MarketChecksTest extends PlantedBugs {
     @Test
     void aLastDropCopyThatEverySessionOfTheFirmHasLost() throws IOException {
         int from = Envelope.HEADER_BYTES + ClearingFillDecoder.executionIdEncodingOffset();
-        long last = run.last(event -> event.kind == EventKind.REPORT_RECEIVED)
+        long last = run.last(event ->
+                        event.kind == EventKind.REPORT_RECEIVED && event.template() == ClearingFillDecoder.TEMPLATE_ID)
                 .message
                 .getLong(from);
         run.events.removeIf(event -> event.kind == EventKind.REPORT_RECEIVED && event.message.getLong(from) == last);

@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.protocol.Channel;
+import meridian.protocol.ClearingStream;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateDecoder;
-import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.reference.generate.SequenceGenerator;
@@ -200,7 +200,7 @@ final class Run {
                 switchedTo.add(
                         Messages.read(new InstrumentUpdateDecoder(), message).rules());
             }
-        } else if (Messages.template(message) == ClearingFillDecoder.TEMPLATE_ID) {
+        } else if (ClearingStream.isReport(message, 0)) {
             insert(events.size(), EventKind.REPORT_RECEIVED, key, message).first = number;
         }
     }
