@@ -29,6 +29,9 @@ final class DistressedAccount {
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long URGENT_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Accounts that wait for an order near the mark share 10,000 reviews a second. */
+private static final long WATCH_NANOS_PER_ACCOUNT = 100_000;
+
     private static final int[] NOBODY = {};
     /** A round has only one position below this share of the largest, so that dust on many books cannot draw it out. */
     private static final int SMALL_SHARE = 16;
@@ -41,6 +44,7 @@ final class DistressedAccount {
     private int rounds;
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
+private long watchNanos;
     private boolean underReview;
     private int enoughMessages;
     private List<Proposal> last = List.of();
@@ -57,11 +61,20 @@ final class DistressedAccount {
     }
 
     boolean due(long nowNanos) {
-        return !underReview && nowNanos - dueAtNanos >= 0;
+        return nowNanos - dueAtNanos >= 0;
+    }
+
+    int compareDueTimes(DistressedAccount other) {
+        return dueAtNanos == other.dueAtNanos ? Integer.compare(id, other.id) : Long.signum(dueAtNanos - other.dueAtNanos);
+    }
+
+    boolean isUnderReview() {
+        return underReview;
     }
 
     /** The account is not due again before {@link #endReview}. No further position is added to so many messages. */
-    void beginReview(long nowNanos, int messages, boolean current) {
+    void beginReview(long nowNanos, int messages, boolean current, int accountsInDistress) {
+watchNanos = Math.min(LONGEST_REST_NANOS, URGENT_REST_NANOS + accountsInDistress * WATCH_NANOS_PER_ACCOUNT);
         enoughMessages = messages;
         underReview = true;
         dueAtNanos = nowNanos + (current ? CHECK_NANOS : CHECK_WHILE_BEHIND_NANOS);
@@ -103,10 +116,23 @@ final class DistressedAccount {
                     : propose(core, distress, account.liquidationCount(), next, positions, nowNanos);
             return last;
         }
+        dueAtNanos = nowNanos + nextRestNanos(distress);
         startRound();
-        dueAtNanos = nowNanos + (distress.urgent() ? URGENT_REST_NANOS : restNanos);
-        restNanos = distress.urgent() ? FIRST_REST_NANOS : Math.min(2 * restNanos, LONGEST_REST_NANOS);
         return List.of();
+    }
+
+    /** Only a round that proposed something has cost the other replicas anything. */
+    private long nextRestNanos(Distress distress) {
+        if (distress.urgent()) {
+            restNanos = FIRST_REST_NANOS;
+            return URGENT_REST_NANOS;
+        }
+        if (tried.isEmpty()) {
+            return watchNanos;
+        }
+        long nanos = restNanos;
+        restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
+        return nanos;
     }
 
     /** Waiting for each result in turn, it would take seconds to close a few hundred positions. */

@@ -151,7 +151,7 @@ public final class Liquidator {
         if (!accounts.isEmpty()) {
             underReview += accounts.size();
             int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / underReview);
-            accounts.forEach(account -> account.beginReview(nowNanos, share, nowNanos == currentAtNanos));
+            accounts.forEach(account -> account.beginReview(nowNanos, share, nowNanos == currentAtNanos, distressed()));
             boolean longBehind = isLongBehind(nowNanos);
             looks.ask(
                     core -> accounts.stream()
@@ -187,6 +187,8 @@ public final class Liquidator {
 
     private void endReview(DistressedAccount account) {
         account.endReview();
+urgent.awaitTurn(account);
+others.awaitTurn(account);
         underReview--;
     }
 

@@ -1,5 +1,9 @@
 package meridian.risk.liquidation;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -15,14 +19,15 @@ import java.util.stream.Stream;
 final class ReviewQueue {
     /** Each class is for margins four times those of the last. */
     private static final int CLASSES = Long.SIZE / 2;
-    /** Bounds the search of a class for accounts that are due. */
-    private static final int MOST_PASSED_OVER = 512;
 
-    private final List<Set<DistressedAccount>> classes = Stream.<Set<DistressedAccount>>generate(LinkedHashSet::new)
+    private static final Comparator<Place> SOONEST_DUE = (one, other) -> one.account().compareDueTimes(other.account());
+
+    /** An account under review is in none. One that has been removed stays until it is due, and is then dropped. */
+    private final List<Queue<Place>> classes = Stream.<Queue<Place>>generate(() -> new PriorityQueue<>(SOONEST_DUE))
             .limit(CLASSES)
             .toList();
-    private final Map<Integer, Place> places = new HashMap<>();
-    private final int[] unseen = new int[CLASSES];
+
+    private final Int2ObjectHashMap<Place> places = new Int2ObjectHashMap<>();
     private int turn;
 
     private record Place(DistressedAccount account, int sizeClass) {}
@@ -39,17 +44,21 @@ final class ReviewQueue {
 
     /** It replaces any earlier entry for the same account. */
     void add(DistressedAccount account, Distress distress) {
-        remove(account.id());
         places.put(account.id(), new Place(account, classOf(distress)));
-        classes.get(classOf(distress)).add(account);
+        awaitTurn(account);
     }
 
-    /** The next that are due, each of which goes to the end of its class. */
+    /** For the end of a review. It does nothing unless the account belongs here. */
+    void awaitTurn(DistressedAccount account) {
+        Place place = places.get(account.id());
+        if (place != null && place.account() == account && !account.isUnderReview()) {
+            classes.get(place.sizeClass()).add(place);
+        }
+    }
+
+    /** The next that are due. None is given again before {@link #awaitTurn}. */
     List<DistressedAccount> nextDue(int most, long nowNanos) {
         List<DistressedAccount> due = new ArrayList<>();
-        for (int sizeClass = 0; sizeClass < CLASSES; sizeClass++) {
-            unseen[sizeClass] = Math.min(classes.get(sizeClass).size(), most + MOST_PASSED_OVER);
-        }
         for (int empty = 0; due.size() < most && empty < CLASSES; turn = (turn + 1) % CLASSES) {
             DistressedAccount account = firstDue(turn, nowNanos);
             empty = account == null ? empty + 1 : 0;
@@ -82,14 +91,11 @@ final class ReviewQueue {
     }
 
     private DistressedAccount firstDue(int sizeClass, long nowNanos) {
-        Set<DistressedAccount> waiting = classes.get(sizeClass);
-        while (unseen[sizeClass] > 0) {
-            unseen[sizeClass]--;
-            DistressedAccount account = waiting.iterator().next();
-            waiting.remove(account);
-            waiting.add(account);
-            if (account.due(nowNanos)) {
-                return account;
+        Queue<Place> waiting = classes.get(sizeClass);
+        while (!waiting.isEmpty() && waiting.element().account().due(nowNanos)) {
+            Place place = waiting.remove();
+            if (places.get(place.account().id()) == place) {
+                return place.account();
             }
         }
         return null;
