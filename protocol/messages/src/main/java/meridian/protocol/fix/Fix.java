@@ -1,5 +1,8 @@
 package meridian.protocol.fix;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 
 /** Message types and framing constants of FIX 4.4. */
@@ -47,6 +50,11 @@ public final class Fix {
     static final int MAX_BODY_BYTES = 4096;
     static final int SUFFIX_DIGITS = 10;
 
+    /** Eight bytes of an array at once, with the first of them lowest. */
+    static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final long EVERY_OTHER_BYTE = 0x00FF_00FF_00FF_00FFL;
+
     private Fix() {}
 
     /** Returns a SenderCompID that a session may be given, and throws for any other. An empty one stands for none. */
@@ -58,8 +66,14 @@ public final class Fix {
     }
 
     static int checksum(byte[] bytes, int from, int to) {
-        int sum = 0;
-        for (int index = from; index < to; index++) {
+        long fourSums = 0;
+        int index = from;
+        for (; index + Long.BYTES <= to; index += Long.BYTES) {
+            long word = (long) WORDS.get(bytes, index);
+            fourSums = (fourSums + ((word & EVERY_OTHER_BYTE) + ((word >>> 8) & EVERY_OTHER_BYTE))) & EVERY_OTHER_BYTE;
+        }
+        int sum = (int) (fourSums + (fourSums >>> 16) + (fourSums >>> 32) + (fourSums >>> 48));
+        for (; index < to; index++) {
             sum += bytes[index];
         }
         return sum & 0xFF;

@@ -1,5 +1,7 @@
 package meridian.protocol.fix;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -26,20 +28,23 @@ public final class FixWriter {
                     .getInt())
             .toArray();
 
+    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+    private static final long NINE_DIGITS = 100_000_000;
+    private static final long EIGHT_ZEROS = 0x3030_3030_3030_3030L;
+
     private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
-    private final byte[] bytes = new byte[BODY_START + Fix.MAX_BODY_BYTES + Fix.TRAILER_BYTES];
+    private final byte[] bytes = new byte[BODY_START + Fix.MAX_BODY_BYTES + Fix.TRAILER_BYTES + Long.BYTES];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
-    private final String sender;
-    private final String target;
+    private final byte[] compIds;
     private final Second sendingSecond = new Second();
     private final Second eventSecond = new Second();
     private int start;
     private int end;
 
     public FixWriter(String sender, String target) {
-        this.sender = sender;
-        this.target = target;
+text(Tag.SENDER_COMP_ID, sender).text(Tag.TARGET_COMP_ID, target);
+compIds = Arrays.copyOf(bytes, end);
     }
 
     public FixWriter begin(char type, long number, long sendingEpochNanos) {
@@ -53,9 +58,8 @@ public final class FixWriter {
     }
 
     private FixWriter header(long number, long sendingEpochNanos) {
-        return text(Tag.SENDER_COMP_ID, sender)
-                .text(Tag.TARGET_COMP_ID, target)
-                .integer(Tag.MSG_SEQ_NUM, number)
+        append(compIds);
+return integer(Tag.MSG_SEQ_NUM, number)
                 .time(Tag.SENDING_TIME, sendingEpochNanos, sendingSecond);
     }
 
@@ -76,7 +80,9 @@ public final class FixWriter {
     }
 
     public FixWriter integer(int tag, long value) {
-        return decimal(tag, value, 0);
+        open(tag);
+        digits(magnitude(value), 1);
+        return close();
     }
 
     /** Two numbers joined by a hyphen. A positive suffix follows another, as ten hexadecimal digits. */
@@ -97,15 +103,13 @@ public final class FixWriter {
     /** Writes {@code units × 10^-decimals} with exactly that many decimals. */
     public FixWriter decimal(int tag, long units, int decimals) {
         open(tag);
-        if (units < 0) {
-            bytes[end++] = '-';
-        }
-        digits(Math.absExact(units), decimals + 1);
+        long magnitude = magnitude(units);
+        long one = decimals < POWERS_OF_TEN.length ? POWERS_OF_TEN[decimals] : 0;
+        long whole = one == 0 ? 0 : magnitude / one;
+        digits(whole, 1);
         if (decimals > 0) {
-            int point = end - decimals;
-            System.arraycopy(bytes, point, bytes, point + 1, decimals);
-            bytes[point] = '.';
-            end++;
+            bytes[end++] = '.';
+            digits(magnitude - whole * one, decimals);
         }
         return close();
     }
@@ -141,7 +145,7 @@ public final class FixWriter {
 
     private FixWriter time(int tag, long epochNanos, Second second) {
         open(tag);
-        end += buffer.putStringWithoutLengthAscii(end, second.textOf(epochNanos / 1_000_000_000));
+        append(second.textOf(epochNanos / 1_000_000_000));
         bytes[end++] = '.';
         digits(epochNanos / 1_000_000 % 1000, 3);
         return close();
@@ -162,28 +166,47 @@ public final class FixWriter {
         return this;
     }
 
+    private void append(byte[] text) {
+        System.arraycopy(text, 0, bytes, end, text.length);
+        end += text.length;
+    }
+
+    /** Writes the sign, if there is one. */
+    private long magnitude(long value) {
+        bytes[end] = '-';
+        end += (int) (value >>> (Long.SIZE - 1));
+        return Math.absExact(value);
+    }
+
     private void digits(long value, int atLeast) {
-        int count = 1;
-        for (long bound = 10; count < 19 && value >= bound; bound *= 10) {
-            count++;
+        if (value < NINE_DIGITS && atLeast <= Long.BYTES) {
+            upToEightDigits(value, atLeast);
+        } else {
+            digits(value / NINE_DIGITS, Math.max(1, atLeast - Long.BYTES));
+            upToEightDigits(value % NINE_DIGITS, Long.BYTES);
         }
-        int first = end;
-        end += Math.max(count, atLeast);
-        long rest = value;
-        for (int index = end - 1; index >= first; index--) {
-            bytes[index] = (byte) ('0' + rest % 10);
-            rest /= 10;
-        }
+    }
+
+    /** Splits the number into fours, pairs and digits within one word. A loop over the digits would be mispredicted for most numbers. */
+    private void upToEightDigits(long value, int atLeast) {
+        long fours = (value / 10_000) | ((value % 10_000) << 32);
+        long hundreds = ((fours * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+        long pairs = hundreds | ((fours - 100 * hundreds) << 16);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        long digits = tens | ((pairs - 10 * tens) << 8);
+        int unwanted = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - atLeast);
+        Fix.WORDS.set(bytes, end, (digits | EIGHT_ZEROS) >>> (Byte.SIZE * unwanted));
+        end += Long.BYTES - unwanted;
     }
 
     private static final class Second {
         private long epochSecond = -1;
-        private String text;
+        private byte[] text;
 
-        String textOf(long wanted) {
+        byte[] textOf(long wanted) {
             if (wanted != epochSecond) {
                 epochSecond = wanted;
-                text = SECONDS.format(Instant.ofEpochSecond(wanted));
+                text = SECONDS.format(Instant.ofEpochSecond(wanted)).getBytes(StandardCharsets.US_ASCII);
             }
             return text;
         }
