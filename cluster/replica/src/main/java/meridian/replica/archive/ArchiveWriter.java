@@ -1,5 +1,8 @@
 package meridian.replica.archive;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
@@ -30,6 +33,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private static final int SEQUENCE_OFFSET = 8;
 
     private static final int MOST_UNWRITTEN_BATCHES = 8;
+/** In a crash at 600,000 requests a second, the output is more than one thread can compress and force (journal/252). */
+private static final int WRITERS = 3;
 
     /** What the core's thread can say of the record that it applied last, even while it applies the next. */
     public interface LastRecord {
@@ -39,7 +44,12 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         long runningSeconds();
     }
 
-    private record Unwritten(ChunkStore store, Chunk chunk, Stamp stamp, OutputBatch batch) {}
+    /** The size of its file is 0 until that is durable. */
+private record Unwritten(ChunkStore store, Chunk chunk, Stamp stamp, OutputBatch batch, AtomicLong fileBytes) {}
+
+    private interface DiskWork {
+void run() throws IOException;
+}
 
     private record Uncertified(ChunkStore store, Chunk chunk) {
         Path file() {
@@ -55,15 +65,18 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private final BooleanSupplier mayPublish;
     private final ChunkCutter marketData;
     private final ChunkCutter privateOutput;
-    private final AtomicBoolean scheduled = new AtomicBoolean();
+    private final AtomicBoolean publishing = new AtomicBoolean();
+private final Queue<ChunkWriter> idleWriters = new ConcurrentLinkedQueue<>();
+/** Shared by those who write a file, so that closing can wait for them. */
+private final ReadWriteLock open = new ReentrantReadWriteLock();
     private final Queue<Uncertified> uncertified = new ConcurrentLinkedQueue<>();
     private final Queue<Unwritten> unwritten = new ConcurrentLinkedQueue<>();
+    private final Queue<Unwritten> unbegun = new ConcurrentLinkedQueue<>();
     private final Queue<OutputBatch> spares = new ConcurrentLinkedQueue<>();
     private volatile long certified;
     private volatile RuntimeException damage;
 
     // Guarded by this.
-    private final ChunkWriter files = new ChunkWriter();
     private final Queue<Uncertified> uncertifiedMarketData = new ArrayDeque<>();
     private volatile boolean closed;
 
@@ -82,6 +95,9 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         this.room = room;
         this.background = background;
         this.cutWanted = cutWanted;
+for (int writer = 0; writer < WRITERS; writer++) {
+idleWriters.add(new ChunkWriter());
+}
         marketData = new ChunkCutter(stores.of(OutputKind.MARKET_DATA), afterSequence, batchBytes, this::onCut);
         privateOutput = new ChunkCutter(stores.of(OutputKind.PRIVATE), afterSequence, batchBytes, this::onCut);
     }
@@ -111,8 +127,9 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         if (unwritten.isEmpty() && cutWanted.getAsBoolean()) {
             cut(appliedSequence);
         }
-        if (mayWrite() || mayPublishOldest()) {
-            schedule();
+        startAWriter();
+        if (mayPublishOldest() && publishing.compareAndSet(false, true)) {
+            inBackground(this::publish, () -> publishing.set(false));
         }
     }
 
@@ -134,24 +151,20 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         Stamp stamp = lastRecord.stampAt(records.throughSequence());
         Chunk chunk = new Chunk(
                 records.afterSequence(), records.throughSequence(), stamp.timelineId(), lastRecord.runningSeconds(), 0);
-        unwritten.add(new Unwritten(store, chunk, stamp, batch));
-        schedule();
+        Unwritten full = new Unwritten(store, chunk, stamp, batch, new AtomicLong());
+        unwritten.add(full);
+        unbegun.add(full);
+        startAWriter();
         return Objects.requireNonNullElseGet(spares.poll(), OutputBatch::new);
     }
 
-    private void schedule() {
-        if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-            background.execute(() -> {
-                do {
-                    writeOut();
-                } while (mayWrite() && !closed && damage == null);
-                scheduled.set(false);
-            });
+    /** On a disk that is nearly full there is only one, so that each chunk's room is measured after the last has been written. */
+    private void startAWriter() {
+        boolean wanted = !unbegun.isEmpty() && !room.isLacking() && (!room.isLow() || idleWriters.size() == WRITERS);
+        ChunkWriter writer = wanted ? idleWriters.poll() : null;
+        if (writer != null) {
+            inBackground(() -> writeWith(writer), () -> idleWriters.add(writer));
         }
-    }
-
-    private boolean mayWrite() {
-        return !unwritten.isEmpty() && !room.isLacking();
     }
 
     private boolean mayPublishOldest() {
@@ -159,37 +172,52 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         return oldest != null && oldest.chunk.throughSequence() <= certified;
     }
 
-    private synchronized void writeOut() {
-        if (closed || damage != null) {
-            return;
-        }
-        try {
-            if (mayWrite() && room.measure()) {
-                writeOldest();
+    private void inBackground(DiskWork work, Runnable afterwards) {
+        background.execute(() -> {
+            open.readLock().lock();
+            try {
+                if (!closed && damage == null) {
+                    work.run();
+                }
+            } catch (IOException e) {
+                closed = true;
+                throw new UncheckedIOException("cannot write the output archive", e);
+            } catch (DamagedStateException | IndexOutOfBoundsException | IllegalArgumentException e) {
+                damage = e; // A damaged length or offset shows as one of the last two.
+            } finally {
+                open.readLock().unlock();
             }
-            while (mayPublishOldest()) {
-                Uncertified next = uncertified.remove();
-                uncertifiedMarketData.remove(next);
-                next.store.publish(next.file(), next.chunk);
+            afterwards.run();
+        });
+    }
+
+    private void writeWith(ChunkWriter writer) throws IOException {
+        while (!closed && damage == null && !unbegun.isEmpty() && room.measure()) {
+            Unwritten next = unbegun.poll();
+            if (next != null) {
+                next.fileBytes.set(writer.write(next.store.placeFor(next.chunk), next.stamp, next.batch));
+                publish();
             }
-            dropExcessMarketData();
-        } catch (IOException e) {
-            closed = true;
-            throw new UncheckedIOException("cannot write the output archive", e);
-        } catch (DamagedStateException | IndexOutOfBoundsException | IllegalArgumentException e) {
-            damage = e; // A damaged length or offset shows as one of the last two.
         }
     }
 
-    private void writeOldest() throws IOException {
-        Unwritten next = unwritten.element();
-        long bytes = files.write(next.store.placeFor(next.chunk), next.stamp, next.batch);
-        Uncertified written = new Uncertified(next.store, next.chunk.withBytes(bytes));
-        uncertified.add(written);
-        if (next.store == stores.of(OutputKind.MARKET_DATA)) {
-            uncertifiedMarketData.add(written);
+    /** Chunks may be written in any order, but are published in the order in which they were cut. */
+    private synchronized void publish() throws IOException {
+        while (!unwritten.isEmpty() && unwritten.element().fileBytes.get() != 0) {
+            Unwritten next = unwritten.element();
+            Uncertified written = new Uncertified(next.store, next.chunk.withBytes(next.fileBytes.get()));
+            uncertified.add(written);
+            if (next.store == stores.of(OutputKind.MARKET_DATA)) {
+                uncertifiedMarketData.add(written);
+            }
+            spares.add(unwritten.remove().batch);
         }
-        spares.add(unwritten.remove().batch);
+        while (!closed && mayPublishOldest()) {
+            Uncertified next = uncertified.remove();
+            uncertifiedMarketData.remove(next);
+            next.store.publish(next.file(), next.chunk);
+        }
+        dropExcessMarketData();
     }
 
     /** A long replay may make far more than is kept before any of it is certified. */
@@ -208,8 +236,9 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
 
     /** Discards whatever is not published. A core that was fenced may have got it wrong, and replay makes it again. */
     @Override
-    public synchronized void close() {
+    public void close() {
         closed = true;
+        open.writeLock().lock();
         try {
             while (!uncertified.isEmpty()) {
                 Files.deleteIfExists(uncertified.remove().file());
@@ -220,6 +249,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             unwritten.clear();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            open.writeLock().unlock();
         }
     }
 }
