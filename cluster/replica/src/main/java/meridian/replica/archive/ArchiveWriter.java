@@ -1,8 +1,5 @@
 package meridian.replica.archive;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
@@ -14,6 +11,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import meridian.core.DamagedStateException;
 import meridian.platform.disk.SharedDisk;
@@ -33,8 +33,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private static final int SEQUENCE_OFFSET = 8;
 
     private static final int MOST_UNWRITTEN_BATCHES = 8;
-/** In a crash at 600,000 requests a second, the output is more than one thread can compress and force (journal/252). */
-private static final int WRITERS = 3;
+    /** In a crash at 600,000 requests a second, the output is more than one thread can compress and force (journal/252). */
+    private static final int WRITERS = 3;
 
     /** What the core's thread can say of the record that it applied last, even while it applies the next. */
     public interface LastRecord {
@@ -45,11 +45,11 @@ private static final int WRITERS = 3;
     }
 
     /** The size of its file is 0 until that is durable. */
-private record Unwritten(ChunkStore store, Chunk chunk, Stamp stamp, OutputBatch batch, AtomicLong fileBytes) {}
+    private record Unwritten(ChunkStore store, Chunk chunk, Stamp stamp, OutputBatch batch, AtomicLong fileBytes) {}
 
     private interface DiskWork {
-void run() throws IOException;
-}
+        void run() throws IOException;
+    }
 
     private record Uncertified(ChunkStore store, Chunk chunk) {
         Path file() {
@@ -66,9 +66,10 @@ void run() throws IOException;
     private final ChunkCutter marketData;
     private final ChunkCutter privateOutput;
     private final AtomicBoolean publishing = new AtomicBoolean();
-private final Queue<ChunkWriter> idleWriters = new ConcurrentLinkedQueue<>();
-/** Shared by those who write a file, so that closing can wait for them. */
-private final ReadWriteLock open = new ReentrantReadWriteLock();
+    private final Queue<ChunkWriter> idleWriters = new ConcurrentLinkedQueue<>();
+    /** Shared by those who write a file, so that closing can wait for them. */
+    private final ReadWriteLock open = new ReentrantReadWriteLock();
+
     private final Queue<Uncertified> uncertified = new ConcurrentLinkedQueue<>();
     private final Queue<Unwritten> unwritten = new ConcurrentLinkedQueue<>();
     private final Queue<Unwritten> unbegun = new ConcurrentLinkedQueue<>();
@@ -95,9 +96,9 @@ private final ReadWriteLock open = new ReentrantReadWriteLock();
         this.room = room;
         this.background = background;
         this.cutWanted = cutWanted;
-for (int writer = 0; writer < WRITERS; writer++) {
-idleWriters.add(new ChunkWriter());
-}
+        for (int writer = 0; writer < WRITERS; writer++) {
+            idleWriters.add(new ChunkWriter());
+        }
         marketData = new ChunkCutter(stores.of(OutputKind.MARKET_DATA), afterSequence, batchBytes, this::onCut);
         privateOutput = new ChunkCutter(stores.of(OutputKind.PRIVATE), afterSequence, batchBytes, this::onCut);
     }

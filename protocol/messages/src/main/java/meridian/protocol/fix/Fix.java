@@ -1,8 +1,8 @@
 package meridian.protocol.fix;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** Message types and framing constants of FIX 4.4. */

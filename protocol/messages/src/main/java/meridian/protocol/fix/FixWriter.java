@@ -1,15 +1,15 @@
 package meridian.protocol.fix;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -28,7 +28,8 @@ public final class FixWriter {
                     .getInt())
             .toArray();
 
-    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
     private static final long NINE_DIGITS = 100_000_000;
     private static final long EIGHT_ZEROS = 0x3030_3030_3030_3030L;
 
@@ -43,8 +44,8 @@ public final class FixWriter {
     private int end;
 
     public FixWriter(String sender, String target) {
-text(Tag.SENDER_COMP_ID, sender).text(Tag.TARGET_COMP_ID, target);
-compIds = Arrays.copyOf(bytes, end);
+        text(Tag.SENDER_COMP_ID, sender).text(Tag.TARGET_COMP_ID, target);
+        compIds = Arrays.copyOf(bytes, end);
     }
 
     public FixWriter begin(char type, long number, long sendingEpochNanos) {
@@ -59,8 +60,7 @@ compIds = Arrays.copyOf(bytes, end);
 
     private FixWriter header(long number, long sendingEpochNanos) {
         append(compIds);
-return integer(Tag.MSG_SEQ_NUM, number)
-                .time(Tag.SENDING_TIME, sendingEpochNanos, sendingSecond);
+        return integer(Tag.MSG_SEQ_NUM, number).time(Tag.SENDING_TIME, sendingEpochNanos, sendingSecond);
     }
 
     public FixWriter character(int tag, char value) {

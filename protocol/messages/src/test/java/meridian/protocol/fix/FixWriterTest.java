@@ -30,9 +30,16 @@ class FixWriterTest {
     private void expectWritten(long units, int decimals) {
         writer.begin(Fix.HEARTBEAT, 1, 0).decimal(Tag.LAST_PX, units, decimals).integer(Tag.ORDER_ID, units);
         String message = writer.finish().getStringWithoutLengthAscii(writer.offset(), writer.length());
-        int sum = message.substring(0, message.length() - Fix.TRAILER_BYTES).chars().sum();
+        int sum = message.substring(0, message.length() - Fix.TRAILER_BYTES)
+                .chars()
+                .sum();
 
         assertThat(message.replace('\u0001', '|'))
-                .endsWith(String.format(Locale.ROOT, "|31=%s|37=%d|10=%03d|", BigDecimal.valueOf(units, decimals).toPlainString(), units, sum % 256));
+                .endsWith(String.format(
+                        Locale.ROOT,
+                        "|31=%s|37=%d|10=%03d|",
+                        BigDecimal.valueOf(units, decimals).toPlainString(),
+                        units,
+                        sum % 256));
     }
 }

@@ -30,7 +30,7 @@ final class DistressedAccount {
     private static final long URGENT_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** Accounts that wait for an order near the mark share 10,000 reviews a second. */
-private static final long WATCH_NANOS_PER_ACCOUNT = 100_000;
+    private static final long WATCH_NANOS_PER_ACCOUNT = 100_000;
 
     private static final int[] NOBODY = {};
     /** A round has only one position below this share of the largest, so that dust on many books cannot draw it out. */
@@ -44,7 +44,7 @@ private static final long WATCH_NANOS_PER_ACCOUNT = 100_000;
     private int rounds;
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
-private long watchNanos;
+    private long watchNanos;
     private boolean underReview;
     private int enoughMessages;
     private List<Proposal> last = List.of();
@@ -65,7 +65,9 @@ private long watchNanos;
     }
 
     int compareDueTimes(DistressedAccount other) {
-        return dueAtNanos == other.dueAtNanos ? Integer.compare(id, other.id) : Long.signum(dueAtNanos - other.dueAtNanos);
+        return dueAtNanos == other.dueAtNanos
+                ? Integer.compare(id, other.id)
+                : Long.signum(dueAtNanos - other.dueAtNanos);
     }
 
     boolean isUnderReview() {
@@ -74,7 +76,7 @@ private long watchNanos;
 
     /** The account is not due again before {@link #endReview}. No further position is added to so many messages. */
     void beginReview(long nowNanos, int messages, boolean current, int accountsInDistress) {
-watchNanos = Math.min(LONGEST_REST_NANOS, URGENT_REST_NANOS + accountsInDistress * WATCH_NANOS_PER_ACCOUNT);
+        watchNanos = Math.min(LONGEST_REST_NANOS, URGENT_REST_NANOS + accountsInDistress * WATCH_NANOS_PER_ACCOUNT);
         enoughMessages = messages;
         underReview = true;
         dueAtNanos = nowNanos + (current ? CHECK_NANOS : CHECK_WHILE_BEHIND_NANOS);

@@ -187,8 +187,8 @@ public final class Liquidator {
 
     private void endReview(DistressedAccount account) {
         account.endReview();
-urgent.awaitTurn(account);
-others.awaitTurn(account);
+        urgent.awaitTurn(account);
+        others.awaitTurn(account);
         underReview--;
     }
 

@@ -1,16 +1,12 @@
 package meridian.risk.liquidation;
 
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Accounts to liquidate, in classes by size that take turns. One large account can cost the fund more than thousands of small
@@ -20,7 +16,8 @@ final class ReviewQueue {
     /** Each class is for margins four times those of the last. */
     private static final int CLASSES = Long.SIZE / 2;
 
-    private static final Comparator<Place> SOONEST_DUE = (one, other) -> one.account().compareDueTimes(other.account());
+    private static final Comparator<Place> SOONEST_DUE =
+            (one, other) -> one.account().compareDueTimes(other.account());
 
     /** An account under review is in none. One that has been removed stays until it is due, and is then dropped. */
     private final List<Queue<Place>> classes = Stream.<Queue<Place>>generate(() -> new PriorityQueue<>(SOONEST_DUE))

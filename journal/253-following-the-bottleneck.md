@@ -1,0 +1,1 @@
+# 253: Following the bottleneck
