@@ -118,9 +118,10 @@ public final class LocalProcess {
         }
     }
 
-    /** SIGSTOP. */
+    /** SIGSTOP. Returns once it has taken effect, which waits for the main thread to get a processor. */
     public void pause() {
         signal("STOP");
+        Await.until(name + " to pause", EXIT_TIMEOUT, () -> Await.unless(!isKnownToRun(), "it is still running"));
     }
 
     /** Whether the kernel shows it as alive and not paused. False on a system without {@code /proc}. */
