@@ -49,12 +49,13 @@ class ClusterVersionCommandTest {
         Path directory = home.resolve("venue");
         Distribution next = nextRelease();
         ClusterLayout layout = Layout.COMPACT.withTwoFrontEnds(directory).count("matching", 4);
+        Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
         // A witness proposes the Genesis, so the venue begins on this release's version.
         try (LocalCluster cluster = LocalCluster.create(
                 layout,
                 node -> node.has(NodeRole.MATCHING)
-                        ? Launch.supervised()
-                        : Launch.supervised().with(next))) {
+                        ? launch
+                        : launch.with(next))) {
             cluster.form(Set.of());
             cluster.awaitReady(TIMEOUT);
             ExampleVenue.seed(cluster.venue());

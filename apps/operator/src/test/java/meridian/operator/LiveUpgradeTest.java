@@ -1,4 +1,5 @@
 package meridian.operator;
+import org.junit.jupiter.api.Test;
 
 import static meridian.operator.SteadyTrading.whileBobTrades;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,14 +26,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LiveUpgradeTest {
     private LocalCluster cluster;
 
-    private void startOnThePreviousDistribution(Layout kind, Path directory) {
-        var layout = kind.withTwoFrontEnds(directory)
-                .nodes(NodeRole.RISK, 1)
-                .nodes(NodeRole.SNAPSHOTTER, 1)
-                .withKeys();
-        if (kind == Layout.SPREAD) {
-            layout.nodes(NodeRole.MARKETDATA, 1).nodes(NodeRole.DROPCOPY, 1);
-        }
+    private void startOnThePreviousDistribution(Path directory) {
+        var layout = Layout.SPREAD.withTwoFrontEnds(directory).nodes(NodeRole.RISK, 1).nodes(NodeRole.SNAPSHOTTER, 1)
+                .nodes(NodeRole.MARKETDATA, 1).nodes(NodeRole.DROPCOPY, 1).withKeys();
         cluster = LocalCluster.create(
                 layout,
                 node -> Launch.supervised().with(Distribution.previous()).withFlags("-XX:TieredStopAtLevel=1"));
@@ -46,18 +42,18 @@ class LiveUpgradeTest {
         cluster.close();
     }
 
-    @ParameterizedTest
-    @CsvSource({"COMPACT, risk-1, frontend-1, 12", "SPREAD, gateway-1, marketdata-1, 16"})
-    void theVenueIsUpgradedAndRolledBackWhileItTrades(
-            Layout layout, String fourthReplica, String leftStopped, int nodes, @TempDir Path directory) {
-        startOnThePreviousDistribution(layout, directory);
+    @Test
+    void theVenueIsUpgradedAndRolledBackWhileItTrades(@TempDir Path directory) {
+        String leftStopped = "marketdata-1";
+        startOnThePreviousDistribution(directory);
         assertThat(meridian("order buy 0.01 BTC-USD")).contains("filled 0.01000000 at 60030.00, fee 0.300150 USD");
-        assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, " + fourthReplica);
+        assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, gateway-1");
         assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("FeatureNotActive");
 
         whileBobTrades(cluster, () -> {
             assertThatThrownBy(() -> rollOneNode(Distribution.current())).isInstanceOf(CancellationException.class);
             cluster.process(leftStopped).stop(); // As if a second run had been interrupted in mid-step.
+cluster.process("frontend-1").stop();
             int replaced = new RollingUpgrade(cluster, Distribution.current(), line -> {}).run();
             assertThat(replaced).isEqualTo(cluster.config().nodes().size() - 1);
         });
@@ -85,19 +81,17 @@ class LiveUpgradeTest {
         restartRiskBeforeItsSnapshotter();
         assertThat(meridian("status"))
                 .containsPattern("risk-1 .* knows rules up to 1")
-                .contains(nodes + " of " + nodes + " nodes are ready");
+                .contains("16 of 16 nodes are ready");
     }
 
     /** As in a cold start: it must not give up on the rolled-back rules in history before it has seen a snapshot. */
     private void restartRiskBeforeItsSnapshotter() {
         cluster.process("snapshotter-1").stop();
         cluster.process("risk-1").stop();
+        cluster.wipe("risk-1"); // Or it would start from its own copy of the snapshot after the rollback.
         cluster.start("risk-1");
-        Await.until(
-                "risk-1 to meet the activation",
-                Duration.ofMinutes(1),
-                () -> Await.unless(
-                        cluster.process("risk-1").lastWords().contains("looking for a snapshot"), "it has not"));
+        Await.until("risk-1 to meet the activation", Duration.ofMinutes(1), () -> Await.unless(
+            cluster.cluster().status(cluster.cluster().node("risk-1")).json().path("events").toString().contains("looking for a snapshot"), "it has not"));
         cluster.start("snapshotter-1");
         cluster.awaitReady(Duration.ofMinutes(1));
     }

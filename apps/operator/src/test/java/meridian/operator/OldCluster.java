@@ -27,7 +27,11 @@ final class OldCluster implements AutoCloseable {
 
     /** Builds it from the repository's history, unless that has been done. */
     static Path release() throws IOException {
-        return Path.of(output(new ProcessBuilder("../../.ci/old-release"))
+        return builtBy("../../.ci/old-release");
+    }
+
+    static Path builtBy(String script) throws IOException {
+        return Path.of(output(new ProcessBuilder(script))
                 .lines()
                 .reduce((first, last) -> last)
                 .orElseThrow());
@@ -35,8 +39,12 @@ final class OldCluster implements AutoCloseable {
 
     /** @param command its words, separated by spaces */
     String run(String command) throws IOException {
+        return run(release(), command);
+    }
+
+    String run(Path release, String command) throws IOException {
         List<String> words =
-                new ArrayList<>(List.of(release().resolve("meridian").toString()));
+                new ArrayList<>(List.of(release.resolve("meridian").toString()));
         words.addAll(List.of(command.split(" ")));
         words.addAll(List.of("--cluster", directory.toString()));
         return output(new ProcessBuilder(words));
@@ -51,14 +59,31 @@ final class OldCluster implements AutoCloseable {
 
     /** Starts the resource {@code OldClients.java}, and returns while it is trading. */
     void startClients(int requests) throws IOException {
+        start("OldClients", requests);
+    }
+
+    /** Likewise for {@code SteadyClients.java}. The cluster may be of any release. */
+    void startSteadyClients(int ordersPerSecond) throws IOException {
+        start("SteadyClients", ordersPerSecond);
+    }
+
+    /** Has them stop and check. Their summary begins with the longest wait, in milliseconds. */
+    String finishSteadyClients() throws IOException {
+        if (clients.isAlive()) {
+            tellClients();
+        }
+        return awaitLine("all is well: ");
+    }
+
+    private void start(String program, int argument) throws IOException {
         clients = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@" + release().resolve("jvm/common.options"),
                         "-cp",
                         release() + "/lib/*",
-                        "src/test/resources/old-release/OldClients.java",
+                        "src/test/resources/old-release/" + program + ".java",
                         directory.resolve("cluster.toml").toString(),
-                        Integer.toString(requests))
+                        Integer.toString(argument))
                 .redirectErrorStream(true)
                 .start();
         clientsOutput = clients.inputReader();

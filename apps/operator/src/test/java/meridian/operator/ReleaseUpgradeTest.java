@@ -1,0 +1,169 @@
+package meridian.operator;
+import org.agrona.CloseHelper;
+import static meridian.operator.SteadyTrading.whileBobTrades;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.upgrade.RollingUpgrade;
+import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeRole;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Directories;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.replica.snapshot.SnapshotStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import meridian.platform.NodeConfig;
+
+/** Two releases with different cluster versions, under clients of release 0.2.0. testing/upgrade/run sets the properties. */
+class ReleaseUpgradeTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Long LONGEST_WAIT_MILLIS = Long.getLong("upgrade.longestWaitMillis");
+    private static final boolean IN_FULL = LONGEST_WAIT_MILLIS != null;
+    private static final String STRAGGLER = "risk-2";
+
+    private Distribution older;
+    private Distribution newer;
+    private Path newerHome;
+    private int version;
+    private LocalCluster cluster;
+    private OldCluster outside;
+
+    @Test
+    @Timeout(1_200)
+    void theVenueMovesToTheNextClusterVersionAndBackWhileItTrades(@TempDir Path directory) throws IOException {
+        start(directory);
+        outside.startSteadyClients(Integer.getInteger("upgrade.rate", 50));
+
+        roll(newer);
+if (IN_FULL) { anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt(); } else { meridian("cluster-version --activate " + version); }
+        assertThatThrownBy(() -> roll(older)).hasMessageContainingAll("nothing was stopped", "--roll-back");
+        expectAgreement();
+
+        meridian("cluster-version --roll-back");
+        roll(older);
+        expectAgreement();
+
+        if (IN_FULL) {
+            goForwardForGood();
+        }
+        String summary = outside.finishSteadyClients();
+        System.out.println(summary);
+        if (IN_FULL) {
+            assertThat(Long.valueOf(summary.substring(0, summary.indexOf(' ')))).isLessThanOrEqualTo(LONGEST_WAIT_MILLIS);
+        }
+        for (NodeConfig node : cluster.config().nodes()) {
+            assertThat(Files.readString(cluster.process(node.name()).log())).doesNotContain(": fence: ", "copies_differ");
+        }
+    }
+
+    private void start(Path directory) throws IOException {
+        String named = System.getProperty("upgrade.new");
+        newerHome = named == null ? OldCluster.builtBy("../../testing/upgrade/next-version") : Path.of(named);
+        newer = Distribution.at(newerHome);
+        older = Distribution.named(System.getProperty("upgrade.old", "current"));
+        version = newer.newestClusterVersion();
+        assertThat(older.newestClusterVersion()).as("the older release's cluster version").isEqualTo(version - 1);
+
+        Launch launch = Launch.supervised().with(older);
+        ClusterLayout layout = Layout.COMPACT.withTwoFrontEnds(directory).withKeys();
+        cluster = LocalCluster.create(layout, node -> IN_FULL ? launch : launch.withFlags("-XX:TieredStopAtLevel=1"));
+        outside = new OldCluster(directory);
+        cluster.form(Set.of());
+        cluster.awaitReady(PATIENCE);
+        ExampleVenue.seed(cluster.venue());
+    }
+
+    @AfterEach
+    void stop() {
+        CloseHelper.closeAll(cluster, outside);
+    }
+
+    private void anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt() {
+        cluster.process(STRAGGLER).stop();
+        cluster.start(STRAGGLER, older);
+        cluster.awaitReady(PATIENCE);
+        assertThat(activate().output()).contains("not known to have cluster version " + version + ": " + STRAGGLER);
+        assertThatThrownBy(() -> cluster.venue().request(operator -> operator.setVersion(version)))
+                .hasMessageContaining("NodeLacksVersion");
+
+        cluster.process(STRAGGLER).kill();
+        Await.until("it to count as dead", PATIENCE, () -> {
+            Shell.Result activation = activate();
+            return Await.unless(activation.status() == 0, activation.output());
+        });
+        killTheLeader();
+
+        cluster.start(STRAGGLER, older);
+        Await.until("it to stop", PATIENCE, () -> Await.unless(!cluster.process(STRAGGLER).isAlive(), "it runs"));
+        assertThat(cluster.process(STRAGGLER).lastWords()).contains("the venue needs cluster version " + version);
+        cluster.start(STRAGGLER, newer);
+        cluster.awaitReady(PATIENCE);
+    }
+
+    private void goForwardForGood() throws IOException {
+        new RollingUpgrade(cluster, newer, line -> {
+                    if (line.startsWith("[5/")) {
+                        killTheLeader();
+                    }
+                })
+                .run();
+        assertThat(activate().status()).isZero();
+        meridian("cluster-version --finalise " + version);
+        if (newerHome.endsWith("next-version")) {
+            outside.run(newerHome, "tag-account " + ExampleVenue.ALICE + " 7");
+        }
+        meridian("order buy 0.01 BTC-USD 59000");
+        meridian("snapshot");
+        expectAgreement();
+        assertThatThrownBy(() -> roll(older)).hasMessageContaining("there is no way back");
+    }
+
+    private void roll(Distribution target) {
+        assertThat(new RollingUpgrade(cluster, target, line -> {}).run()).isEqualTo(cluster.config().nodes().size());
+    }
+
+    private void killTheLeader() {
+        String leader = cluster.cluster().awaitLeader(PATIENCE).name();
+        cluster.process(leader).kill();
+        cluster.start(leader);
+    }
+
+    /** Only the newer release can replay all of it. */
+    private void expectAgreement() throws IOException {
+        assertThat(outside.run(newerHome, "hashes --replay")).contains("all that answered agree");
+    }
+
+    private Shell.Result activate() {
+        return Shell.on(cluster.directory(), "cluster-version --activate " + version);
+    }
+
+    private void meridian(String command) {
+        Shell.succeed(cluster.directory(), command);
+    }
+}
