@@ -65,7 +65,8 @@ class AlertRulesTest {
                         NodeRole.CLEARING,
                         NodeRole.SNAPSHOTTER)
                 .forEach(role -> layout.nodes(role, 1));
-        try (LocalCluster cluster = LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"))) {
+        try (LocalCluster cluster =
+                LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"))) {
             cluster.form(Set.of());
             cluster.awaitReady(Duration.ofMinutes(3));
             List<String> exported = new ArrayList<>();

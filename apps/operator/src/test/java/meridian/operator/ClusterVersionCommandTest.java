@@ -51,11 +51,8 @@ class ClusterVersionCommandTest {
         ClusterLayout layout = Layout.COMPACT.withTwoFrontEnds(directory).count("matching", 4);
         Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
         // A witness proposes the Genesis, so the venue begins on this release's version.
-        try (LocalCluster cluster = LocalCluster.create(
-                layout,
-                node -> node.has(NodeRole.MATCHING)
-                        ? launch
-                        : launch.with(next))) {
+        try (LocalCluster cluster =
+                LocalCluster.create(layout, node -> node.has(NodeRole.MATCHING) ? launch : launch.with(next))) {
             cluster.form(Set.of());
             cluster.awaitReady(TIMEOUT);
             ExampleVenue.seed(cluster.venue());

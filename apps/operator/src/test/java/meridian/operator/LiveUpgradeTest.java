@@ -1,5 +1,4 @@
 package meridian.operator;
-import org.junit.jupiter.api.Test;
 
 import static meridian.operator.SteadyTrading.whileBobTrades;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,17 +17,21 @@ import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeRole;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator's day on real processes that speak TLS, from the previous distribution to the current and back. */
 class LiveUpgradeTest {
     private LocalCluster cluster;
 
     private void startOnThePreviousDistribution(Path directory) {
-        var layout = Layout.SPREAD.withTwoFrontEnds(directory).nodes(NodeRole.RISK, 1).nodes(NodeRole.SNAPSHOTTER, 1)
-                .nodes(NodeRole.MARKETDATA, 1).nodes(NodeRole.DROPCOPY, 1).withKeys();
+        var layout = Layout.SPREAD
+                .withTwoFrontEnds(directory)
+                .nodes(NodeRole.RISK, 1)
+                .nodes(NodeRole.SNAPSHOTTER, 1)
+                .nodes(NodeRole.MARKETDATA, 1)
+                .nodes(NodeRole.DROPCOPY, 1)
+                .withKeys();
         cluster = LocalCluster.create(
                 layout,
                 node -> Launch.supervised().with(Distribution.previous()).withFlags("-XX:TieredStopAtLevel=1"));
@@ -53,7 +56,7 @@ class LiveUpgradeTest {
         whileBobTrades(cluster, () -> {
             assertThatThrownBy(() -> rollOneNode(Distribution.current())).isInstanceOf(CancellationException.class);
             cluster.process(leftStopped).stop(); // As if a second run had been interrupted in mid-step.
-cluster.process("frontend-1").stop();
+            cluster.process("frontend-1").stop();
             int replaced = new RollingUpgrade(cluster, Distribution.current(), line -> {}).run();
             assertThat(replaced).isEqualTo(cluster.config().nodes().size() - 1);
         });
@@ -90,8 +93,17 @@ cluster.process("frontend-1").stop();
         cluster.process("risk-1").stop();
         cluster.wipe("risk-1"); // Or it would start from its own copy of the snapshot after the rollback.
         cluster.start("risk-1");
-        Await.until("risk-1 to meet the activation", Duration.ofMinutes(1), () -> Await.unless(
-            cluster.cluster().status(cluster.cluster().node("risk-1")).json().path("events").toString().contains("looking for a snapshot"), "it has not"));
+        Await.until(
+                "risk-1 to meet the activation",
+                Duration.ofMinutes(1),
+                () -> Await.unless(
+                        cluster.cluster()
+                                .status(cluster.cluster().node("risk-1"))
+                                .json()
+                                .path("events")
+                                .toString()
+                                .contains("looking for a snapshot"),
+                        "it has not"));
         cluster.start("snapshotter-1");
         cluster.awaitReady(Duration.ofMinutes(1));
     }

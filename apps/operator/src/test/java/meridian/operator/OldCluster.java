@@ -43,8 +43,7 @@ final class OldCluster implements AutoCloseable {
     }
 
     String run(Path release, String command) throws IOException {
-        List<String> words =
-                new ArrayList<>(List.of(release.resolve("meridian").toString()));
+        List<String> words = new ArrayList<>(List.of(release.resolve("meridian").toString()));
         words.addAll(List.of(command.split(" ")));
         words.addAll(List.of("--cluster", directory.toString()));
         return output(new ProcessBuilder(words));

@@ -1,12 +1,13 @@
 package meridian.operator;
-import org.agrona.CloseHelper;
-import static meridian.operator.SteadyTrading.whileBobTrades;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
@@ -14,31 +15,13 @@ import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.venue.ExampleVenue;
-import meridian.platform.NodeRole;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
-import meridian.operator.cluster.Await;
-import meridian.operator.local.Directories;
-import meridian.operator.local.Distribution;
-import meridian.operator.local.Launch;
-import meridian.operator.local.LocalCluster;
-import meridian.platform.NodeRole;
+import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterLayout;
-import meridian.replica.snapshot.SnapshotStore;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import meridian.platform.NodeConfig;
 
 /** Two releases with different cluster versions, under clients of release 0.2.0. testing/upgrade/run sets the properties. */
 class ReleaseUpgradeTest {
@@ -61,7 +44,11 @@ class ReleaseUpgradeTest {
         outside.startSteadyClients(Integer.getInteger("upgrade.rate", 50));
 
         roll(newer);
-if (IN_FULL) { anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt(); } else { meridian("cluster-version --activate " + version); }
+        if (IN_FULL) {
+            anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt();
+        } else {
+            meridian("cluster-version --activate " + version);
+        }
         assertThatThrownBy(() -> roll(older)).hasMessageContainingAll("nothing was stopped", "--roll-back");
         expectAgreement();
 
@@ -75,10 +62,12 @@ if (IN_FULL) { anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt(); } else 
         String summary = outside.finishSteadyClients();
         System.out.println(summary);
         if (IN_FULL) {
-            assertThat(Long.valueOf(summary.substring(0, summary.indexOf(' ')))).isLessThanOrEqualTo(LONGEST_WAIT_MILLIS);
+            assertThat(Long.valueOf(summary.substring(0, summary.indexOf(' '))))
+                    .isLessThanOrEqualTo(LONGEST_WAIT_MILLIS);
         }
         for (NodeConfig node : cluster.config().nodes()) {
-            assertThat(Files.readString(cluster.process(node.name()).log())).doesNotContain(": fence: ", "copies_differ");
+            assertThat(Files.readString(cluster.process(node.name()).log()))
+                    .doesNotContain(": fence: ", "copies_differ");
         }
     }
 
@@ -88,7 +77,9 @@ if (IN_FULL) { anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt(); } else 
         newer = Distribution.at(newerHome);
         older = Distribution.named(System.getProperty("upgrade.old", "current"));
         version = newer.newestClusterVersion();
-        assertThat(older.newestClusterVersion()).as("the older release's cluster version").isEqualTo(version - 1);
+        assertThat(older.newestClusterVersion())
+                .as("the older release's cluster version")
+                .isEqualTo(version - 1);
 
         Launch launch = Launch.supervised().with(older);
         ClusterLayout layout = Layout.COMPACT.withTwoFrontEnds(directory).withKeys();
@@ -120,7 +111,10 @@ if (IN_FULL) { anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt(); } else 
         killTheLeader();
 
         cluster.start(STRAGGLER, older);
-        Await.until("it to stop", PATIENCE, () -> Await.unless(!cluster.process(STRAGGLER).isAlive(), "it runs"));
+        Await.until(
+                "it to stop",
+                PATIENCE,
+                () -> Await.unless(!cluster.process(STRAGGLER).isAlive(), "it runs"));
         assertThat(cluster.process(STRAGGLER).lastWords()).contains("the venue needs cluster version " + version);
         cluster.start(STRAGGLER, newer);
         cluster.awaitReady(PATIENCE);
@@ -145,7 +139,8 @@ if (IN_FULL) { anOldReplicaFirstPreventsTheSwitchAndThenStopsBeforeIt(); } else 
     }
 
     private void roll(Distribution target) {
-        assertThat(new RollingUpgrade(cluster, target, line -> {}).run()).isEqualTo(cluster.config().nodes().size());
+        assertThat(new RollingUpgrade(cluster, target, line -> {}).run())
+                .isEqualTo(cluster.config().nodes().size());
     }
 
     private void killTheLeader() {

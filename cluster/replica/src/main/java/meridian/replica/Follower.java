@@ -177,6 +177,8 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
                 accessWarnings.beforeRequest(sequence, timeNanos, writerId, payload, offset, length);
             } else if (kind == RecordKind.LOGIN) {
                 accessWarnings.beforeLogin(sequence, timeNanos, payload, offset, length);
+            } else if (kind == RecordKind.SERVICE) {
+                accessWarnings.beforeService(sequence, timeNanos, writerId);
             }
             core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         } catch (UnknownVersionException e) {
