@@ -25,8 +25,10 @@ public final class ScratchRelay implements AutoCloseable {
 
     public void append(Block block) {
         live.ring().add(block);
-        live.beat(block.lastSequence());
-    }
+        beat(); }
+
+/** Replicas take a relay that neither appends nor beats for a dead one. */
+public void beat() { live.beat(live.ring().lastSequence()); }
 
     public void attest(int witnessId, long sequence, long chain) {
         attestations.onAttestation(witnessId, sequence, chain);
