@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# run.sh WORKLOAD SECONDS [OPTION...]: a workload without its faults, cut to its first measured phase, in a few lines.
+here=$(dirname "$0") work=$(mktemp -d)
+awk -v s="$2" '/^\[\[fault/ || (/^\[\[phase/ && ++n > 2) { exit } n == 2 && /^seconds/ { $3 = s } 1' "workloads/$1.toml" >"$work/load.toml"
+cc -O2 -o "$work/limits" "$here/limits.c" -lpthread
+rm -rf /dev/shm/stages && mkdir /dev/shm/stages
+./meridian bench "$work/load.toml" --report "$work/report.json" "${@:3}" >"$work/log" 2>&1
+echo "$1 ${*:3} $JAVA_TOOL_OPTIONS: exit $?"
+cp "$work/log" "$work/report.json" /tmp/path/
+python3 "$here/stages.py" $(($2 - 2)) 2>&1 | tail -1
+"$work/limits" yardstick "$work"
+rm -rf "$work" /dev/shm/stages
