@@ -1,4 +1,5 @@
 """Adds the calls of Trace to a throwaway checkout, from its root."""
+import re
 import shutil
 from pathlib import Path
 
@@ -25,3 +26,9 @@ for name, place, call in MARKS:
     text = path.read_text()
     assert place in text, name
     path.write_text(text.replace(place, call.replace("T.", "meridian.platform.Trace.") + " " + place, 1))
+
+# Constants that a system property of the same name can then change.
+for name, constant in [("net/NettyClientNetwork", "CROWD_LINKS"), ("net/NettyClientNetwork", "CROWD_PACE_NANOS"),
+                       ("orders/Intake", "SEND_INTERVAL_NANOS"), ("load/Phases", "SHORTEST_WAIT_NANOS")]:
+    (path,) = Path().glob(f"*/*/src/main/**/{name}.java")
+    path.write_text(re.sub(f"{constant} = (.*);", rf'{constant} = Integer.getInteger("{constant}", Math.toIntExact(\1));', path.read_text()))

@@ -16,6 +16,8 @@
       <validValue name="STATUS" description="Nothing but frequent word of how far the server has come">0</validValue>
       <validValue name="HEADERS" description="The header of each block, whose digest vouches for the history up to there">1</validValue>
       <validValue name="BLOCKS">2</validValue>
+      <validValue name="NOTICES" description="A StreamNotice whenever there are more blocks, for one who reads them from shared memory">3</validValue>
+      <validValue name="PACED_NOTICES" description="The same, after the other subscribers and at most once a millisecond">4</validValue>
     </enum>
     <enum name="Confirmation" encodingType="uint8" description="How a relay knows that its timelines are those of a majority of the sequencers">
       <validValue name="NONE" description="It knows only what its disk says, which may be an old one">0</validValue>
@@ -77,6 +79,10 @@
     <field name="subscription" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="StreamTimelines" id="26" description="Before the first status, and whenever they change. The body is its timelines"/>
+  <sbe:message name="StreamNotice" id="27" description="Wakes a reader of shared memory. The first answers its subscription"/>
+
+  <!-- From a gateway replica to a matching replica, which answers with each Attestation that it makes. -->
+  <sbe:message name="AttestationsWanted" id="28"/>
 
   <!-- From a front end to a replica. Here and in the other direction, each frame ends with a CRC-32C of the rest. -->
   <sbe:message name="Audience" id="30" description="Comes first, and says whose output is wanted">

@@ -75,6 +75,11 @@ public record NodeConfig(
         return roles.stream().map(NodeRole::label).collect(Collectors.joining("+"));
     }
 
+    /** Whether it is a replica that orders wait for. */
+    public boolean executesOrders() {
+        return has(NodeRole.MATCHING) || has(NodeRole.GATEWAY);
+    }
+
     public boolean isReplica() {
         return role().isReplica();
     }

@@ -2,6 +2,11 @@ package meridian.platform;
 
 /** The keys of the cluster file's {@code [settings]} table, which spells them in lower case. */
 public enum Setting {
+    // A thread that spins need not be woken. It is off because each one on the order path then takes a whole processor.
+    // Set it
+    // to about 2,000 where each has a processor to itself (journal/247).
+    SPIN_US(0, 0, 1_000_000, "How long a thread on the order path looks for more work before it sleeps"),
+
     // Sequencer
     ELECTION_TIMEOUT_MS(250, 50, 60_000, "A leader that is silent for this long is replaced"),
     // Fewer, larger entries save the sequencers processor time. At peak, 700 took the median wait from 3.05 to 2.87 ms

@@ -19,6 +19,9 @@ final class Agreement {
     /** After a pause of its own, a replica needs a moment to hear how far the witnesses have got. */
     private static final long WAKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** No order waits for what goes through the relays, so they are told, and their memory is read, at this pace. */
+    static final long RELAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final Node node;
     private final StreamTail relays;
     private final Follower follower;
@@ -29,6 +32,7 @@ final class Agreement {
     private final Echo echo;
     private final ChainInquiry inquiry;
     private final Attester attester; // Matching and risk replicas only.
+    private final Attester toGateways;
     private final boolean matches;
     private final IntHashSet riskReplicas = new IntHashSet();
     private final RiskLag riskLag = new RiskLag();
@@ -36,7 +40,13 @@ final class Agreement {
     private long polledNanos;
     private long wokeNanos;
 
-    Agreement(Node node, StreamTail relays, PeerClient peers, Follower follower, List<RoleLine> lines) {
+    Agreement(
+            Node node,
+            StreamTail relays,
+            Attester.Audience gateways,
+            PeerClient peers,
+            Follower follower,
+            List<RoleLine> lines) {
         this.node = node;
         this.relays = relays;
         this.follower = follower;
@@ -49,7 +59,10 @@ final class Agreement {
         echo = new Echo(node.incarnation(), polledNanos);
         inquiry = new ChainInquiry(node, peers, follower);
         matches = node.config().has(NodeRole.MATCHING);
-        attester = matches || node.config().has(NodeRole.RISK) ? new Attester(relays, follower.chains()) : null;
+        attester = matches || node.config().has(NodeRole.RISK)
+                ? new Attester(relays::attest, RELAYED_NANOS, follower.chains())
+                : null;
+        toGateways = new Attester(gateways, 0, follower.chains());
         node.cluster().nodes(NodeRole.RISK).forEach(risk -> riskReplicas.add(risk.id()));
     }
 
@@ -58,6 +71,9 @@ final class Agreement {
         polledNanos = nowNanos;
         // A risk replica has no vote. It attests only to say how far it has got, and not while it is replaying.
         if (attester != null && follower.hasJoinedTheStream() && (matches ? progress.reachedHead() : standing.live())) {
+            if (matches) {
+                toGateways.poll(nowNanos, isWitness());
+            }
             attester.poll(nowNanos, isWitness());
         }
         if (!standing.live()) {
@@ -81,7 +97,7 @@ final class Agreement {
         follower.chains().prepareMemory();
     }
 
-    private void onAttestation(int nodeId, long sequence, long chain) {
+    void onAttestation(int nodeId, long sequence, long chain) {
         certifier.onAttestation(nodeId, sequence, chain);
         if (riskReplicas.contains(nodeId)) {
             riskLag.onProgress(sequence);
@@ -109,8 +125,9 @@ final class Agreement {
         return isWitness() ? certifier.anyWitnessIsAhead() : certifier.witnessesAreAhead();
     }
 
-    boolean awaitsWitnesses() {
-        return certifier.certified() < follower.applied();
+    /** Whether the relays have yet to be told something, or to bring something. */
+    boolean awaitsRelays() {
+        return certifier.certified() < follower.applied() || (attester != null && attester.holdsNews());
     }
 
     boolean isStalled(long nowNanos) {

@@ -16,8 +16,12 @@ import meridian.stream.StreamTail;
 /** The thread that owns the core. It applies records, takes the roles' short looks, scrubs, and does nothing else. */
 final class CoreThread implements Duty {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** The roles and the archive do not say when they have made room. */
+    private static final long HELD_BACK_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
     private static final long STOPPED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private final boolean onOrderPath;
     private final StreamTail tail;
     private final CoreOutput output;
     private final Network network;
@@ -35,9 +39,9 @@ final class CoreThread implements Duty {
     private volatile long oldest;
     private volatile boolean halfFull;
     private volatile boolean mayHoldBack;
-    private volatile boolean onOrderPath;
 
     CoreThread(Node node, Network network, StreamTail tail, CoreOutput output, Network replicaThread) {
+        onOrderPath = node.config().executesOrders();
         this.tail = tail;
         this.output = output;
         this.network = network;
@@ -68,9 +72,9 @@ final class CoreThread implements Duty {
      *
      * @param waitsForWitnesses whether to pause while half of a ring is uncertified, rather than overfill it
      */
-    void setPace(boolean ordersWait, boolean waitsForWitnesses) {
-        if (onOrderPath != ordersWait || mayHoldBack != waitsForWitnesses) {
-            onOrderPath = ordersWait;
+    void setPace(boolean waitsForWitnesses) {
+        if (mayHoldBack != waitsForWitnesses) {
+
             mayHoldBack = waitsForWitnesses;
             wakeUp();
         }
@@ -108,7 +112,7 @@ final class CoreThread implements Duty {
             halfFull = !halfFull;
         }
         boolean mayApply = rolesHaveRoom(nowNanos) && archiveHasRoom && !(halfFull && mayHoldBack);
-        int records = mayApply ? follower.apply(nowNanos) : 0;
+        int records = mayApply ? follower.apply() : 0;
         if (records > 0) {
             replicaThread.wakeUp();
             for (RoleLine line : lines) {
@@ -121,7 +125,7 @@ final class CoreThread implements Duty {
         if (upkeepDue) {
             follower.summarise();
         }
-        idleNanos = IdlePace.napNanos(onOrderPath, follower.quietNanos(nowNanos));
+        idleNanos = mayApply ? Math.min(tail.idleNanos(), follower.idleNanos(UPKEEP_NANOS)) : HELD_BACK_NAP_NANOS;
         if (follower.lendOutIfDue()) {
             replicaThread.wakeUp();
         }
@@ -141,6 +145,11 @@ final class CoreThread implements Duty {
         lines = new RoleLine[0];
         halfFull = false;
         output.connect(List.of(), null);
+    }
+
+    @Override
+    public boolean isOnOrderPath() {
+        return onOrderPath;
     }
 
     @Override

@@ -8,10 +8,8 @@ import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
 import meridian.core.UnknownVersionException;
 import meridian.platform.Miniature;
-import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
-import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
@@ -55,9 +53,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private boolean cutShort;
     private long requests;
     private int markerProposer;
-    private boolean traded;
 
-    private volatile long tradedAtNanos;
     private volatile CoreSummary summary;
     private volatile Echo.Announcement announcement;
     private volatile boolean lentOut;
@@ -69,16 +65,14 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             int nodeId,
             StreamTail tail,
             CoreOutput output,
-            IntPredicate savesMarkerOf,
-            long nowNanos) {
+            IntPredicate savesMarkerOf) {
         this(
                 saved,
                 new RecordGate(saved.core(), new TreeSet<>(), new HashSet<>(), tail::timelineAt),
                 nodeId,
                 tail,
                 output,
-                savesMarkerOf,
-                nowNanos);
+                savesMarkerOf);
     }
 
     Follower(
@@ -87,8 +81,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             int nodeId,
             StreamTail tail,
             CoreOutput output,
-            IntPredicate savesMarkerOf,
-            long nowNanos) {
+            IntPredicate savesMarkerOf) {
         this.gate = gate;
         core = saved.core();
         start = saved.stamp();
@@ -104,7 +97,6 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         standing.setTimelines(core.control().timelines());
         certifier = new Certifier(chains, core.control().witnesses());
         summary = CoreSummary.of(core, nodeId, 0, 0, core.control().rulesInUse());
-        tradedAtNanos = nowNanos;
     }
 
     void begin() {
@@ -125,7 +117,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         return core.control().storage().runningSeconds();
     }
 
-    int apply(long nowNanos) {
+    int apply() {
         if (!gate.admits(core.sequence() + 1)) {
             return 0;
         }
@@ -135,11 +127,11 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             records = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_CYCLE);
             readAhead.flush();
         } catch (UnknownVersionException | DamagedStateException e) {
-            publish(nowNanos); // For the search for the first wrong number.
+            publish(); // For the search for the first wrong number.
             throw e;
         }
         if (records > 0) {
-            publish(nowNanos);
+            publish();
         }
         if (cutShort) {
             cutShort = false;
@@ -149,11 +141,8 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     }
 
     /** The chain comes last: once it is out, its records may be certified at any moment. */
-    void publish(long nowNanos) {
-        if (traded) {
-            traded = false;
-            tradedAtNanos = nowNanos;
-        }
+    void publish() {
+
         output.endCycle();
         standing.onApplied(core.sequence(), core.timeNanos());
         chains.publish();
@@ -199,8 +188,6 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         topWriter.onRecord(sequence, timeNanos, kind, writerId, length);
         if (kind == RecordKind.REQUEST) {
             requests++;
-            // Prices tick whether or not anybody is trading, and no trader waits for their outcomes.
-            traded |= !isIndexPrice(payload, offset, length);
         } else if (kind == RecordKind.SERVICE) {
             gate.afterNodeRecord(sequence, writerId, payload, offset, length);
             Echo.Announcement own =
@@ -220,15 +207,16 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         }
     }
 
-    private static boolean isIndexPrice(DirectBuffer request, int offset, int length) {
-        return length >= Envelope.HEADER_BYTES && Envelope.templateId(request, offset) == IndexPriceDecoder.TEMPLATE_ID;
-    }
-
     /** Finds damage in state that no message touches, a little at a time. */
     void scrub(long nowNanos) {
         if (scrubPace.isDue(nowNanos)) {
             core.scrub(scrubPace.step(nowNanos, core.records()));
         }
+    }
+
+    /** How long until there is more to scrub, or to summarise. */
+    long idleNanos(long summaryNanos) {
+        return summary.sequence() != core.sequence() ? summaryNanos : ScrubPace.idleNanos(core.records());
     }
 
     void summarise() {
@@ -287,11 +275,6 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
 
     long applied() {
         return chains.newest();
-    }
-
-    /** How long no request has come, other than index prices. */
-    long quietNanos(long nowNanos) {
-        return nowNanos - tradedAtNanos;
     }
 
     /** At most a few milliseconds old. */

@@ -19,7 +19,9 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.replica.certify.AttestationServer;
 import meridian.replica.certify.ChainHistory;
+import meridian.replica.certify.WitnessLink;
 import meridian.replica.host.RoleHost;
 import meridian.replica.host.RoleLine;
 import meridian.replica.host.Standing;
@@ -65,7 +67,9 @@ public final class Replica implements Duty {
     private final CoreOutput output;
     private final CoreThread coreThread;
     private final List<RoleHost> roles = new ArrayList<>();
-    private final boolean servesOrders;
+    private final AttestationServer peerPort;
+    private final WitnessLink[] witnessLinks; // None unless it serves orders.
+
     private final CoreMemory memory;
     private final PeerClient peers;
     private final Announcer announcer;
@@ -106,8 +110,9 @@ public final class Replica implements Duty {
             Node node, Map<NodeRole, RoleFactory> roles, Future<?> warmUp, UnaryOperator<StreamTail> intercept) {
         Network network = node.newNetwork();
         Network coreNetwork = node.newNetwork();
-        StreamTail records = intercept.apply(new RelayTail(node, coreNetwork));
         boolean servesOrders = roles.values().stream().anyMatch(RoleFactory::onOrderPath);
+        StreamTail records = intercept.apply(
+                new RelayTail(node, coreNetwork).wokenByRelays(node.config().executesOrders()));
         Replica replica = new Replica(node, network, coreNetwork, records, servesOrders, warmUp);
         CoreThread coreThread = replica.coreThread;
         Map<NodeRole, RoleFactory> inOrder = new EnumMap<>(NodeRole.class);
@@ -140,7 +145,10 @@ public final class Replica implements Duty {
             Future<?> warmUp) {
         this.node = node;
         this.records = records;
-        this.servesOrders = servesOrders;
+        witnessLinks = node.cluster().nodes(NodeRole.MATCHING).stream()
+                .filter(witness -> servesOrders && witness.id() != node.config().id())
+                .map(witness -> new WitnessLink(node, network, witness, this::onAttestation))
+                .toArray(WitnessLink[]::new);
         this.warmUp = warmUp;
         relays = new RelayTail(node, network);
         ingress = new SequencerClient(node, network);
@@ -182,9 +190,8 @@ public final class Replica implements Duty {
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
         nextUpkeepNanos = startNanos;
-        openPeerPort = () -> network.listen(
-                node.config().peerAddress(),
-                Wire.PEER,
+        peerPort = new AttestationServer(
+                node.config().id(),
                 new PeerServer(
                         store,
                         new PeersAnswers(),
@@ -193,6 +200,7 @@ public final class Replica implements Duty {
                                 .map(Snapshotting::archivedFiles),
                         node.background(),
                         mailbox));
+        openPeerPort = () -> network.listen(node.config().peerAddress(), Wire.PEER, peerPort);
         answerPeersOnceChecked();
         ReplicaActions.register(
                 node.admin(),
@@ -216,9 +224,17 @@ public final class Replica implements Duty {
         } else if (wantsCore && diskCheck.allowsLoading() && nowNanos - nextLoadNanos >= 0) {
             load(nowNanos);
         }
+        for (WitnessLink link : witnessLinks) {
+            link.keepOpen(nowNanos);
+        }
         peers.expire(nowNanos);
         announcer.stayAlive(nowNanos);
         return work + ingress.poll(nowNanos);
+    }
+
+    @Override
+    public boolean isOnOrderPath() {
+        return node.config().executesOrders();
     }
 
     @Override
@@ -295,9 +311,9 @@ public final class Replica implements Duty {
     private void supervise(long nowNanos) {
         long head = Math.max(relays.head(), coreThread.head());
         agreement.poll(nowNanos, head, coreThread.isHalfFullOfUncertifiedOutput());
-        coreThread.setPace(servesOrders || agreement.isWitness(), agreement.mayWaitForWitnesses(nowNanos));
-        if (agreement.awaitsWitnesses()) {
-            idleNanos = IdlePace.napNanos(servesOrders, follower.quietNanos(nowNanos));
+        coreThread.setPace(agreement.mayWaitForWitnesses(nowNanos));
+        if (agreement.awaitsRelays()) {
+            idleNanos = Agreement.RELAYED_NANOS;
         }
         if (poison.poll()) {
             idleNanos = 0;
@@ -312,6 +328,20 @@ public final class Replica implements Duty {
         if (nowNanos - nextUpkeepNanos >= 0) {
             nextUpkeepNanos = nowNanos + UPKEEP_NANOS;
             upkeep(nowNanos, head);
+        }
+    }
+
+    /** A gateway replica that hears the other witnesses directly must not wait for its own word to come back from a relay. */
+    private void attestDirectly(long sequence, long chain) {
+        peerPort.attest(sequence, chain);
+        if (witnessLinks.length > 0) {
+            onAttestation(node.config().id(), sequence, chain);
+        }
+    }
+
+    private void onAttestation(int witnessId, long sequence, long chain) {
+        if (agreement != null) {
+            agreement.onAttestation(witnessId, sequence, chain);
         }
     }
 
@@ -453,11 +483,10 @@ public final class Replica implements Duty {
                 node.config().id(),
                 records,
                 output,
-                proposer -> snapshotting != null && snapshotting.savesMarkerOf(proposer),
-                nowNanos);
+                proposer -> snapshotting != null && snapshotting.savesMarkerOf(proposer));
         List<RoleLine> lines =
                 roles.stream().map(role -> role.attach(follower.standing())).toList();
-        agreement = new Agreement(node, relays, peers, follower, lines);
+        agreement = new Agreement(node, relays, this::attestDirectly, peers, follower, lines);
         laterSnapshot = new LaterSnapshot(loader, output, sequence, nowNanos);
         finalVersion = new FinalVersionWatch(node);
         twinWatch = new TwinWatch(node.incarnation());

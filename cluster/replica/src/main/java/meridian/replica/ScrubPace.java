@@ -17,7 +17,16 @@ final class ScrubPace {
     /** So few cost nothing, and a small state is then checked sooner. */
     private static final int FEWEST_RECORDS = Miniature.size(64, 10);
 
+    /** An order that comes to an idle core waits for no more than these. */
+    private static final int RECORDS_PER_IDLE_STEP = 1_000;
+
     private long steppedAtNanos;
+
+    static long idleNanos(long records) {
+        return Math.max(
+                SHORTEST_INTERVAL_NANOS,
+                Math.min(LONGEST_INTERVAL_NANOS / 2, PASS_NANOS * RECORDS_PER_IDLE_STEP / (records + 1)));
+    }
 
     boolean isDue(long nowNanos) {
         return Math.abs(nowNanos - steppedAtNanos) >= SHORTEST_INTERVAL_NANOS;

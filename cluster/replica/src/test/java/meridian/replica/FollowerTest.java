@@ -32,8 +32,8 @@ class FollowerTest {
         Follower witness = follower(List.of());
 
         int responses = 0;
-        while (gateway.apply(0) > 0) {
-            witness.apply(0);
+        while (gateway.apply() > 0) {
+            witness.apply();
             int[] released = {0};
             recent.release(
                     witness.applied(), RECORDS, (channel, key, number, message, offset, length) -> released[0]++);
@@ -51,7 +51,7 @@ class FollowerTest {
     private static Follower follower(List<OutputRing> rings) {
         CoreOutput output = new CoreOutput(RING_BYTES);
         output.connect(rings, null);
-        return new Follower(SavedState.empty(output), 1, new Orders(), output, proposer -> false, 0);
+        return new Follower(SavedState.empty(output), 1, new Orders(), output, proposer -> false);
     }
 
     /** The genesis, and then orders that are each rejected. */

@@ -8,13 +8,10 @@ import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
-import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
-import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.snapshot.SavedState;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,12 +33,7 @@ class ProgressTest {
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
         follower = new Follower(
-                new SavedState(core, Stamp.EMPTY),
-                1,
-                new SilentTail(),
-                CoreOutput.toNobody(),
-                proposer -> false,
-                nowNanos);
+                new SavedState(core, Stamp.EMPTY), 1, new SilentTail(), CoreOutput.toNobody(), proposer -> false);
         progress = new Progress(nowNanos, follower);
     }
 
@@ -72,30 +64,13 @@ class ProgressTest {
         }
     }
 
-    @Test
-    void anOrderEndsALullAndAnIndexPriceDoesNot() {
-        run(100, 1);
-        request(new IndexPriceEncoder());
-        assertThat(follower.quietNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(100));
-
-        request(new NewOrderEncoder());
-        assertThat(follower.quietNanos(nowNanos)).isZero();
-    }
-
-    private void request(MessageEncoderFlyweight message) {
-        Envelope.begin(message, new MessageHeaderEncoder(), payload, 0);
-        int length = Envelope.HEADER_BYTES + message.sbeBlockLength();
-        follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.REQUEST, 1, payload, 0, length);
-        follower.publish(nowNanos);
-    }
-
     private void run(int millis, int appliedEachMilli) {
         for (int step = 0; step < millis; step++) {
             nowNanos += MILLISECONDS.toNanos(1);
             head += 2;
             for (int count = 0; count < appliedEachMilli && follower.applied() < head; count++) {
                 follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.TICK, 0, payload, 0, 0);
-                follower.publish(nowNanos);
+                follower.publish();
             }
             follower.certifier()
                     .onAttestation(

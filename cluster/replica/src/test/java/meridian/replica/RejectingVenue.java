@@ -66,7 +66,8 @@ final class RejectingVenue implements Duty, LinkHandler {
     }
 
     @Override
-    public int doWork(long nowNanos) { relay.beat();
+    public int doWork(long nowNanos) {
+        relay.beat();
         if (sequence - attested < MOST_UNATTESTED) {
             for (int order = 0; order < ORDERS_PER_BLOCK; order++) {
                 Envelope.begin(new NewOrderEncoder(), header, payload, 0).clientOrderId(sequence);

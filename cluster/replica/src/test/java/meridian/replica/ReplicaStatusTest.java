@@ -43,12 +43,7 @@ class ReplicaStatusTest {
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
         follower = new Follower(
-                new SavedState(core, Stamp.EMPTY),
-                1,
-                new SilentTail(),
-                CoreOutput.toNobody(),
-                proposer -> false,
-                nowNanos);
+                new SavedState(core, Stamp.EMPTY), 1, new SilentTail(), CoreOutput.toNobody(), proposer -> false);
         progress = new Progress(nowNanos, follower);
         status = new ReplicaStatus(node);
         status.enter(ReplicaState.LIVE);
@@ -126,7 +121,7 @@ class ReplicaStatusTest {
     private void applyANewRecord() {
         head++;
         follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.TICK, 0, payload, 0, 0);
-        follower.publish(nowNanos);
+        follower.publish();
     }
 
     private void keepUp() {

@@ -10,6 +10,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.RecordHandler;
+import meridian.protocol.links.Feed;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.block.Timelines;
@@ -19,12 +20,15 @@ import meridian.stream.relay.LocalRelay;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Takes each block from whichever relay of this machine has it first, so losing one costs no time. Following live
- * makes no system call; a reader that has fallen out of the relays' memory reads their files. One that is far
+ * Takes each block from whichever relay of this machine has it first, so losing one costs no time. Live blocks
+ * come through shared memory; a reader that has fallen out of the relays' memory reads their files. One that is far
  * ahead of them all, as on a new machine, takes a {@link Detour}.
  */
 public final class RelayTail implements StreamTail {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    /** Only while no relay's notices can be relied on, as just after its start. */
+    private static final long WATCHING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
     private static final int DETOUR_BEYOND = Miniature.size((int) Source.FAR_BEHIND, 100);
 
     /** More blocks than any poll opens. */
@@ -81,6 +85,30 @@ public final class RelayTail implements StreamTail {
         this.connections = all.toArray(RelayConnection[]::new);
         this.detour = new Detour(node, network, () -> timelines.currentId());
         this.upkeepNanos = nowNanos - UPKEEP_NANOS;
+    }
+
+    /**
+     * Has the relays end the wait of this thread's network when they have added a block, since shared memory wakes nobody.
+     *
+     * @param ordersWait whether to be woken at once for every block
+     */
+    public RelayTail wokenByRelays(boolean ordersWait) {
+        for (LocalRelay relay : relays) {
+            relay.connection().askForNotices(ordersWait ? Feed.NOTICES : Feed.PACED_NOTICES);
+        }
+        return this;
+    }
+
+    @Override
+    public long idleNanos() {
+        boolean notified = false;
+        for (LocalRelay relay : relays) {
+            if (relay.mustBeWatched()) {
+                return WATCHING_NANOS;
+            }
+            notified |= relay.connection().isNotified();
+        }
+        return notified ? UPKEEP_NANOS : WATCHING_NANOS;
     }
 
     @Override

@@ -32,6 +32,11 @@ public interface StreamTail extends AutoCloseable {
     /** Hands over up to {@code limit} records and returns how many. */
     int poll(RecordHandler handler, int limit);
 
+    /** How long the reader may sleep in its network's poll once it has read everything. New records may end that sleep. */
+    default long idleNanos() {
+        return 1_000_000;
+    }
+
     /** The newest number known to exist; 0 before any relay has been heard from. */
     long head();
 

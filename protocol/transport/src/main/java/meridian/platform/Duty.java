@@ -10,6 +10,11 @@ public interface Duty extends AutoCloseable {
         return 1_000_000;
     }
 
+    /** Whether orders wait for this thread to wake, so that it spins if the cluster file allows. */
+    default boolean isOnOrderPath() {
+        return false;
+    }
+
     @Override
     default void close() {}
 }

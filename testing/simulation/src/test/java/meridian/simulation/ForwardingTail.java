@@ -39,6 +39,11 @@ abstract class ForwardingTail implements StreamTail {
     }
 
     @Override
+    public long idleNanos() {
+        return tail.idleNanos();
+    }
+
+    @Override
     public long head() {
         return tail.head();
     }

@@ -50,7 +50,12 @@ class PlantedBugsTest {
                 "the sequencers' history"),
         SECOND_COPY_PASSED_ON(
                 "cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", "came in place of"),
-        GAP_NOT_NOTICED("cluster/delivery", "delivery/ReplicaPair", "frame.first() <= position", "true", "two copies"),
+        GAP_NOT_NOTICED(
+                "cluster/delivery",
+                "delivery/ReplicaPair",
+                "frame.as(output).after() <= position",
+                "true",
+                "two copies"),
         CLIENTS_KEPT_ACROSS_A_GAP(
                 "frontend/orders",
                 "frontend/orders/FrontDesk",

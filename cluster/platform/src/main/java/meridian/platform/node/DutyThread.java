@@ -15,13 +15,15 @@ final class DutyThread implements AutoCloseable {
     private final Duty duty;
     private final Clock clock;
     private final Consumer<Throwable> onFailure;
+    private final long spinNanos;
     private final Thread thread;
     private volatile boolean running = true;
 
-    DutyThread(String name, Network network, Duty duty, Clock clock, Consumer<Throwable> onFailure) {
+    DutyThread(String name, Network network, Duty duty, Clock clock, long spinNanos, Consumer<Throwable> onFailure) {
         this.network = network;
         this.duty = duty;
         this.clock = clock;
+        this.spinNanos = spinNanos;
         this.onFailure = onFailure;
         this.thread = NettyNetwork.newPollingThread(name, this::cycleUntilStopped);
     }
@@ -36,12 +38,24 @@ final class DutyThread implements AutoCloseable {
             try {
                 while (running) {
                     int work = duty.doWork(clock.nanoTime());
-                    network.poll(work > 0 ? 0 : duty.idleNanos());
+                    await(work > 0 ? 0 : duty.idleNanos());
                 }
             } catch (RuntimeException | Error failure) {
                 onFailure.accept(failure); // Before anything is closed, which could flush a broken duty's output.
             }
         }
+    }
+
+    private void await(long nanos) {
+        long spunNanos = Math.min(spinNanos, nanos);
+        if (spunNanos > 0) {
+            for (long startNanos = clock.nanoTime(); clock.nanoTime() - startNanos < spunNanos; Thread.onSpinWait()) {
+                if (network.poll(0) > 0) {
+                    return;
+                }
+            }
+        }
+        network.poll(nanos - spunNanos);
     }
 
     @Override

@@ -24,6 +24,7 @@ import meridian.platform.LoginTickets;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.platform.Setting;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
@@ -247,7 +248,8 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public void run(String name, Network network, Duty duty) {
-        var thread = new DutyThread(config.name() + "/" + name, network, duty, clock(), this::fail);
+        long spinNanos = duty.isOnOrderPath() ? TimeUnit.MICROSECONDS.toNanos(cluster.get(Setting.SPIN_US)) : 0;
+        var thread = new DutyThread(config.name() + "/" + name, network, duty, clock(), spinNanos, this::fail);
         onStop(thread);
         thread.start();
     }

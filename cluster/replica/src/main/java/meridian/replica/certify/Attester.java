@@ -2,22 +2,30 @@ package meridian.replica.certify;
 
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Miniature;
-import meridian.stream.StreamTail;
 
-/** A replica's voice: tells every machine its chain value. */
+/** A replica's voice: tells one audience its chain value. */
 public final class Attester {
     /** Every witness attests each multiple of this, so that even under load their words can be compared. */
     private static final int CHECKPOINT = Miniature.size(4096, 16);
 
     private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final StreamTail tail;
+    @FunctionalInterface
+    public interface Audience {
+        void attest(long sequence, long chain);
+    }
+
+    private final Audience audience;
+    private final long intervalNanos;
     private final ChainHistory chains;
+    private boolean holdsNews;
     private long attested;
     private long attestedAtNanos;
 
-    public Attester(StreamTail tail, ChainHistory chains) {
-        this.tail = tail;
+    /** @param intervalNanos the least time between two pieces of news, apart from checkpoints */
+    public Attester(Audience audience, long intervalNanos, ChainHistory chains) {
+        this.audience = audience;
+        this.intervalNanos = intervalNanos;
         this.chains = chains;
     }
 
@@ -31,18 +39,25 @@ public final class Attester {
         if (witness && checkpoint > attested && checkpoint < newest) {
             attest(checkpoint);
         }
-        if ((witness && newest != attested) || attested == 0 || nowNanos - attestedAtNanos >= REPEAT_NANOS) {
+        boolean mayTell = checkpoint > attested || nowNanos - attestedAtNanos >= intervalNanos;
+        holdsNews = witness && newest != attested && !mayTell;
+        if ((witness && newest != attested && mayTell) || attested == 0 || nowNanos - attestedAtNanos >= REPEAT_NANOS) {
             attest(newest);
             attested = newest;
             attestedAtNanos = nowNanos;
         }
     }
 
+    /** Whether the last poll left news for after the interval. */
+    public boolean holdsNews() {
+        return holdsNews;
+    }
+
     /** If this thread has been kept waiting, the core may have gone so far that the value is gone. */
     private void attest(long sequence) {
         long chain = chains.atOr(sequence, 0);
         if (chains.has(sequence)) {
-            tail.attest(sequence, chain);
+            audience.attest(sequence, chain);
         }
     }
 }

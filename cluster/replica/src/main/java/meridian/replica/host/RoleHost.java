@@ -118,6 +118,11 @@ public final class RoleHost implements Duty {
     }
 
     @Override
+    public boolean isOnOrderPath() {
+        return factory.onOrderPath();
+    }
+
+    @Override
     public long idleNanos() {
         if (serving == null) {
             return line != null && line.standing().live() ? OPENING_NAP_NANOS : CLOSED_NAP_NANOS;

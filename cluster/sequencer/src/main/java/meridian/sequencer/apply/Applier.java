@@ -120,6 +120,11 @@ public final class Applier implements Duty, Standing {
     }
 
     @Override
+    public boolean isOnOrderPath() {
+        return true;
+    }
+
+    @Override
     public long idleNanos() {
         return restore != null || refill != null || !log.hasRoom() ? REBUILDING_IDLE_NANOS : server.idleNanos();
     }

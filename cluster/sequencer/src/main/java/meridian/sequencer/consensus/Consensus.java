@@ -125,6 +125,11 @@ public final class Consensus implements Duty {
     }
 
     @Override
+    public boolean isOnOrderPath() {
+        return true;
+    }
+
+    @Override
     public long idleNanos() {
         long nowNanos = clock.nanoTime();
         return Math.min(intake.idleNanos(nowNanos), isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : IDLE_NANOS);

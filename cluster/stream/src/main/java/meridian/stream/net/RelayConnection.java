@@ -5,10 +5,13 @@ import meridian.platform.Node;
 import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.protocol.links.AttestationEncoder;
+import meridian.protocol.links.Feed;
 import meridian.protocol.links.StreamDamageEncoder;
+import meridian.protocol.links.StreamNoticeDecoder;
+import meridian.protocol.links.StreamSubscriptionEncoder;
 import org.agrona.DirectBuffer;
 
-/** What a replica has to tell a relay. Only the newest attestation matters, so none is ever queued. */
+/** What a replica has to tell a relay, and the notices by which the relay wakes it. Only the newest attestation matters, so none is ever queued. */
 public final class RelayConnection extends Connection {
     private final LinkMessages messages = new LinkMessages();
     private final AttestationEncoder attestation = new AttestationEncoder();
@@ -17,6 +20,10 @@ public final class RelayConnection extends Connection {
     private long attestedChain;
     private boolean attestationUnsent;
     private long damagedSequence;
+    /** Null unless notices are wanted. */
+    private Feed notices;
+
+    private boolean notified;
 
     public RelayConnection(Node node, Network network, InetSocketAddress address) {
         super(node.clock(), network, address);
@@ -35,9 +42,18 @@ public final class RelayConnection extends Connection {
         sendNews();
     }
 
-    /** Most replicas never have anything to say, and never connect. */
+    public void askForNotices(Feed feed) {
+        notices = feed;
+    }
+
+    /** Whether the relay wakes this thread for each new block. */
+    public boolean isNotified() {
+        return notified;
+    }
+
+    /** It connects only if there is something to say or to hear. */
     public void upkeep(long nowNanos) {
-        if (isOpen() || attestationUnsent || damagedSequence != 0) {
+        if (isOpen() || notices != null || attestationUnsent || damagedSequence != 0) {
             keepOpen(nowNanos);
             sendNews();
         }
@@ -64,14 +80,21 @@ public final class RelayConnection extends Connection {
 
     @Override
     protected void opened(long nowNanos) {
+        if (notices != null) {
+            messages.begin(new StreamSubscriptionEncoder()).feed(notices);
+            messages.sendAndFlush(link());
+        }
         sendNews();
     }
 
     @Override
-    protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {}
+    protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
+        notified = notified || messages.read(frame, offset, length) == StreamNoticeDecoder.TEMPLATE_ID;
+    }
 
     @Override
     protected void lost() {
+        notified = false;
         attestationUnsent = attestedSequence != 0;
     }
 }

@@ -13,6 +13,7 @@ import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.links.AttestationDecoder;
+import meridian.protocol.links.Feed;
 import meridian.protocol.links.StreamDamageDecoder;
 import meridian.protocol.links.StreamFetchDecoder;
 import meridian.protocol.links.StreamSubscriptionDecoder;
@@ -97,9 +98,10 @@ public final class StreamServer implements Duty {
         for (int i = 0; i < subscribers.size(); i++) {
             Subscriber subscriber = subscribers.get(i);
             work += subscriber.sendData(nowNanos, frame, block, pace);
+            subscriber.sendNotice(nowNanos, messages);
             subscriber.sendFetched();
             subscriber.sendStatus(nowNanos, messages, standing);
-            pacing |= subscriber.inHistory();
+            pacing |= subscriber.inHistory() || subscriber.isOwedNotice();
         }
         log.upkeep(nowNanos);
         scrub.poll(nowNanos);
@@ -171,12 +173,15 @@ public final class StreamServer implements Duty {
         }
 
         private void onSubscribe(Link link, StreamSubscriptionDecoder wanted) {
-            switch (wanted.feed()) {
-                case STATUS, HEADERS, BLOCKS ->
-                    ((Subscriber) link.attachment())
-                            .subscribe(wanted.subscription(), wanted.fromSequence(), wanted.feed());
-                default -> link.close();
+            Feed feed = wanted.feed();
+            if (feed == Feed.SBE_UNKNOWN || feed == Feed.NULL_VAL) {
+                link.close();
+                return;
             }
+            Subscriber subscriber = (Subscriber) link.attachment();
+            subscriber.subscribe(wanted.subscription(), wanted.fromSequence(), feed);
+            subscribers.remove(subscriber);
+            subscribers.add(feed == Feed.PACED_NOTICES ? subscribers.size() : 0, subscriber);
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkMessages;
 import meridian.protocol.links.Feed;
+import meridian.protocol.links.StreamNoticeEncoder;
 import meridian.protocol.links.StreamStatusEncoder;
 import meridian.protocol.links.StreamTimelinesEncoder;
 import meridian.stream.block.Block;
@@ -22,12 +23,16 @@ final class Subscriber {
     private static final long STANDBY_STATUS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long STATUS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** No order waits for such a reader, so it takes its records in larger helpings. */
+    private static final long PACED_NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final Link link;
     private final StreamLog log;
     private final HistoryRead history;
     private final LongConsumer onUnreadable;
     private final StreamStatusEncoder status = new StreamStatusEncoder();
     private final ExpandableArrayBuffer statusFrame = new ExpandableArrayBuffer();
+    private final StreamNoticeEncoder notice = new StreamNoticeEncoder();
     private HistoryRead fetching;
     private Path fetchingFrom;
     private Feed feed;
@@ -37,6 +42,7 @@ final class Subscriber {
     private long historyStartedNanos;
     private long historyDueNanos;
     private long statusDueNanos;
+    private long noticeDueNanos;
     private Timelines told;
 
     Subscriber(Link link, StreamLog log, HistoryRead history, LongConsumer onUnreadable, long nowNanos) {
@@ -45,6 +51,7 @@ final class Subscriber {
         this.history = history;
         this.onUnreadable = onUnreadable;
         this.statusDueNanos = nowNanos;
+        this.noticeDueNanos = nowNanos;
         this.historyDueNanos = nowNanos;
     }
 
@@ -125,10 +132,25 @@ final class Subscriber {
         link.flush();
     }
 
+    boolean isOwedNotice() {
+        return (feed == Feed.NOTICES || feed == Feed.PACED_NOTICES) && nextSequence <= log.lastSequence();
+    }
+
+    /** One that has not read the last notice needs no other. */
+    void sendNotice(long nowNanos, LinkMessages messages) {
+        if (isOwedNotice() && (feed == Feed.NOTICES || nowNanos - noticeDueNanos >= 0)) {
+            nextSequence = log.lastSequence() + 1;
+            noticeDueNanos = nowNanos + PACED_NOTICE_NANOS;
+            if (link.queuedBytes() == 0) {
+                messages.begin(notice);
+                messages.sendAndFlush(link);
+            }
+        }
+    }
+
     /** Sends at most one frame. The frame and the block are scratch space. */
     int sendData(long nowNanos, DataFrame frame, Block block, long historyBytesPerSecond) {
-        if (feed == null
-                || feed == Feed.STATUS
+        if ((feed != Feed.HEADERS && feed != Feed.BLOCKS)
                 || nextSequence > log.lastSequence()
                 || link.queuedBytes() >= MAX_QUEUED_BYTES) {
             return 0;

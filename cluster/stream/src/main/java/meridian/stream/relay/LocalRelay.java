@@ -81,6 +81,15 @@ public final class LocalRelay implements AutoCloseable {
         return false;
     }
 
+    public RelayConnection connection() {
+        return connection;
+    }
+
+    /** Whether it runs, and adds blocks without waking this thread. */
+    public boolean mustBeWatched() {
+        return beating && !connection.isNotified();
+    }
+
     public int pollAttestations(AttestationHandler handler) {
         return live == null ? 0 : Attestations.poll(attestations, handler);
     }

@@ -67,6 +67,11 @@ public final class Relay implements Duty {
     }
 
     @Override
+    public boolean isOnOrderPath() {
+        return true;
+    }
+
+    @Override
     public long idleNanos() {
         // With no room the disk is awaited, and it wakes nobody.
         return log.hasRoom() ? server.idleNanos() : Duty.super.idleNanos();

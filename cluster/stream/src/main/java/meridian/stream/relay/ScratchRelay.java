@@ -25,10 +25,13 @@ public final class ScratchRelay implements AutoCloseable {
 
     public void append(Block block) {
         live.ring().add(block);
-        beat(); }
+        beat();
+    }
 
-/** Replicas take a relay that neither appends nor beats for a dead one. */
-public void beat() { live.beat(live.ring().lastSequence()); }
+    /** Replicas take a relay that neither appends nor beats for a dead one. */
+    public void beat() {
+        live.beat(live.ring().lastSequence());
+    }
 
     public void attest(int witnessId, long sequence, long chain) {
         attestations.onAttestation(witnessId, sequence, chain);

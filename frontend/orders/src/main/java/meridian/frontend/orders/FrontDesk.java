@@ -133,6 +133,11 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     }
 
     @Override
+    public boolean isOnOrderPath() {
+        return true;
+    }
+
+    @Override
     public long idleNanos() {
         return Math.max(0, Math.min(Connections.STEP_NANOS, intake.nanosUntilSend(connections.nowNanos())));
     }
