@@ -112,7 +112,7 @@ class RoleThreadsTest {
     private void await(BooleanSupplier reached) {
         for (long startNanos = System.nanoTime(); !reached.getAsBoolean(); LockSupport.parkNanos(1_000_000)) {
             assertThat(replica.haltReason().getNow(null)).isNull();
-            assertThat(System.nanoTime() - startNanos).isLessThan(PATIENCE_NANOS);
+            assertThat(System.nanoTime() - startNanos).as(() -> replica.admin().status().toString()).isLessThan(PATIENCE_NANOS);
         }
     }
 
