@@ -60,12 +60,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private volatile boolean loanAsked;
 
     /** @param savesMarkerOf whether to stop at a snapshot marker that a given node put into the sequence */
-    Follower(
-            SavedState saved,
-            int nodeId,
-            StreamTail tail,
-            CoreOutput output,
-            IntPredicate savesMarkerOf) {
+    Follower(SavedState saved, int nodeId, StreamTail tail, CoreOutput output, IntPredicate savesMarkerOf) {
         this(
                 saved,
                 new RecordGate(saved.core(), new TreeSet<>(), new HashSet<>(), tail::timelineAt),

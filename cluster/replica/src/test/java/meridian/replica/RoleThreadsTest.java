@@ -105,14 +105,19 @@ class RoleThreadsTest {
         await(() -> gateway.certified > attested + 2 * MANY_RECORDS && isReady());
     }
 
+    /** This venue has no sequencer, so after two seconds the replica rightly says that its announcements do not come back. */
     private boolean isReady() {
-        return replica.admin().reasonsNotReady().isEmpty();
+        return replica.admin().status().get("state").equals("live")
+                && replica.admin().reasonsNotReady().stream()
+                        .allMatch(reason -> reason.matches("catching up: its own records take \\d+ ms to come back"));
     }
 
     private void await(BooleanSupplier reached) {
         for (long startNanos = System.nanoTime(); !reached.getAsBoolean(); LockSupport.parkNanos(1_000_000)) {
             assertThat(replica.haltReason().getNow(null)).isNull();
-            assertThat(System.nanoTime() - startNanos).as(() -> replica.admin().status().toString()).isLessThan(PATIENCE_NANOS);
+            assertThat(System.nanoTime() - startNanos)
+                    .as(() -> replica.admin().status().toString())
+                    .isLessThan(PATIENCE_NANOS);
         }
     }
 
