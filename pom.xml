@@ -26,6 +26,7 @@
     <module>roles/risk</module>
     <module>roles/marketdata</module>
     <module>roles/dropcopy</module>
+    <module>roles/history</module>
     <module>frontend/orders</module>
     <module>frontend/common</module>
     <module>frontend/feeds</module>

@@ -26,7 +26,7 @@ import meridian.sequencer.rejoin.BootMemory;
 import meridian.stream.ingress.DiskReporter;
 import meridian.stream.relay.Relay;
 
-/** The one place that knows what each role runs. */
+/** The one place that knows what each of the venue's roles runs. The history stands apart, with a file of its own. */
 public final class Roles {
     private Roles() {}
 

@@ -19,7 +19,8 @@ public enum NodeRole {
     ORDERS(GATEWAY),
     FEEDS(MARKETDATA),
     QUERIES(RISK),
-    CLEARING(DROPCOPY);
+    CLEARING(DROPCOPY),
+    HISTORY;
 
     private final NodeRole behind;
 
@@ -31,9 +32,9 @@ public enum NodeRole {
         this.behind = behind;
     }
 
-    /** Whether a node of this role runs the core. */
+    /** Whether a node of this role runs the core in step with the venue. The history role runs one at its database's pace. */
     public boolean isReplica() {
-        return this != SEQUENCER && this != RELAY && !isFrontEnd();
+        return this != SEQUENCER && this != RELAY && this != HISTORY && !isFrontEnd();
     }
 
     /** Whether a node of this role holds the sockets of the venue's clients. It runs no core. */

@@ -14,6 +14,11 @@ public abstract class ClusterCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
+    /** For remarks that must stay out of a file that the output goes to. */
+    protected PrintWriter err() {
+        return spec.commandLine().getErr();
+    }
+
     protected PrintWriter out() {
         return spec.commandLine().getOut();
     }

@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import meridian.operator.Subcommand;
+import meridian.operator.cli.history.FillsCommand;
 import meridian.operator.cli.history.HashesCommand;
+import meridian.operator.cli.history.ReconcileCommand;
 import meridian.operator.cli.history.RehearseCommand;
 import meridian.operator.cli.history.ReplayCommand;
+import meridian.operator.cli.history.StatementCommand;
+import meridian.operator.cli.history.UpkeepCommands;
 import meridian.operator.cli.nodes.AcceptStateCommand;
 import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
@@ -113,7 +117,16 @@ public final class Commands {
                             SequencerCommands.AcceptTime.class,
                             SequencerCommands.PutBack.class,
                             SequencerCommands.OverrideGuard.class)),
-            new Group("Look back", List.of(HashesCommand.class, ReplayCommand.class)),
+            new Group(
+                    "Look back",
+                    List.of(
+                            FillsCommand.class,
+                            StatementCommand.class,
+                            ReconcileCommand.class,
+                            UpkeepCommands.PruneOrders.class,
+                            UpkeepCommands.Rewind.class,
+                            HashesCommand.class,
+                            ReplayCommand.class)),
             new Group("Measure and check", fromOtherModules()));
 
     private Commands() {}

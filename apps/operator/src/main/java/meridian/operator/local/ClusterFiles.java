@@ -10,6 +10,7 @@ import meridian.migration.Migration;
 import meridian.operator.OperatorException;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
+import meridian.platform.config.DatabaseFile;
 
 /** What a local cluster makes in its directory, which is all that may ever be deleted with it. */
 record ClusterFiles(Path directory, ClusterConfig config) {
@@ -49,6 +50,7 @@ record ClusterFiles(Path directory, ClusterConfig config) {
         config.nodes().forEach(node -> paths.add(node.directory()));
         config.keys().ifPresent(keys -> paths.add(keys.directory()));
         paths.addAll(Migration.filesBeside(file));
+        paths.add(DatabaseFile.beside(file));
         paths.addAll(List.of(directory.resolve("logs"), Passwords.beside(file).file(), directory.resolve("run"), file));
         return paths;
     }

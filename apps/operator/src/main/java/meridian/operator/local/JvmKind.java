@@ -13,11 +13,15 @@ public enum JvmKind {
     RELAY,
     REPLICA,
     FRONTEND,
+    HISTORY,
     TOOL;
 
     public static JvmKind of(NodeConfig node) {
         if (node.isReplica()) {
             return REPLICA;
+        }
+        if (node.has(NodeRole.HISTORY)) {
+            return HISTORY;
         }
         return node.isFrontEnd() ? FRONTEND : node.has(NodeRole.RELAY) ? RELAY : SEQUENCER;
     }

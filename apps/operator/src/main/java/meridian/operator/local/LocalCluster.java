@@ -25,6 +25,7 @@ import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.config.DatabaseFile;
 import meridian.platform.config.FreePorts;
 import meridian.platform.disk.DirectoryInUse;
 import meridian.protocol.Credential;
@@ -61,6 +62,9 @@ public final class LocalCluster implements AutoCloseable {
             Passwords.beside(file).put(Passwords.FIRST_OPERATOR, password);
             if (config.keys().isPresent()) {
                 KeyMaker.makeMissing(config, List.of(AdminClient.operatorName()));
+            }
+            for (NodeConfig history : config.nodes(NodeRole.HISTORY)) {
+                Files.writeString(DatabaseFile.beside(file), "file = \"" + history.name() + "/history.db\"\n");
             }
             ClusterFile.write(config, file);
         } catch (IOException e) {

@@ -173,7 +173,7 @@ public final class ClusterFile {
                     throw table.refusal(
                             "roles",
                             "cannot hold both " + other.label() + " and " + role.label()
-                                    + "; a node is a sequencer, a relay, a replica or a front end");
+                                    + "; a node is a sequencer, a relay, a replica, a front end or the history");
                 }
             }
             roles.add(role);

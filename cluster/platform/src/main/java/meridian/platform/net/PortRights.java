@@ -14,7 +14,7 @@ final class PortRights {
         int offset = port.getPort() - server.port();
         if (offset == NodeConfig.PEER_PORT) {
             // Snapshots from a replica, and the stream from a sequencer or relay.
-            return server.isReplica() ? caller.isReplica() : !caller.isFrontEnd();
+            return server.isReplica() ? caller.isReplica() || caller.has(NodeRole.HISTORY) : !caller.isFrontEnd();
         }
         if (offset == NodeConfig.EXTRA_PORT) {
             // Raft, or archived output.

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import meridian.history.HistoryRole;
 import meridian.operator.OperatorException;
 import meridian.operator.Roles;
 import meridian.operator.cli.ClusterCommand;
@@ -20,6 +21,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ConfigException;
+import meridian.platform.config.DatabaseFile;
 import meridian.platform.disk.DataFormat;
 import meridian.platform.disk.DirectoryInUse;
 import meridian.platform.disk.LinkedBackup;
@@ -96,7 +98,11 @@ public final class NodeCommand extends ClusterCommand {
         Console.serve(cluster, node);
         node.admin().action("readdress", parameters -> readdress(node, actions, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-        Roles.start(node, ClusterId.isFounder(config.directory(), cluster.id()));
+        if (config.has(NodeRole.HISTORY)) {
+            HistoryRole.start(node, DatabaseFile.read(DatabaseFile.beside(target.file())));
+        } else {
+            Roles.start(node, ClusterId.isFounder(config.directory(), cluster.id()));
+        }
         node.markStarted();
         node.haltReason().join(); // A halt or a signal ends the process first.
         return LiveNode.HALT_STATUS;

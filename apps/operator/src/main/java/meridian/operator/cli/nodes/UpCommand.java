@@ -63,7 +63,8 @@ public final class UpCommand extends ClusterCommand {
             names = "--nodes",
             split = ",",
             paramLabel = "NAME=N",
-            description = "How many nodes of that name. Default: 3 sequencer, 3 matching, and 2 of each other.")
+            description =
+                    "How many nodes of that name. Default: 3 sequencer, 3 matching, 1 history, and 2 of each other.")
     private Map<String, Integer> counts = new LinkedHashMap<>();
 
     @Option(
@@ -191,7 +192,7 @@ public final class UpCommand extends ClusterCommand {
     }
 
     private ClusterLayout layout() {
-        ClusterLayout layout = kind.withTwoFrontEnds(target.file().getParent());
+        ClusterLayout layout = kind.withTwoFrontEnds(target.file().getParent()).nodes(NodeRole.HISTORY, 1);
         layout.set(Setting.RETAIN_MB, LOCAL_RETAIN_MB).set(Setting.SEGMENT_MB, LOCAL_SEGMENT_MB);
         counts.forEach(layout::count);
         settings.forEach(layout::set);

@@ -1,0 +1,111 @@
+package meridian.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.core.Core;
+import meridian.history.rows.Batch;
+import meridian.history.rows.RecordOutput;
+import meridian.history.rows.Recorder;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import org.agrona.DirectBuffer;
+
+/**
+ * One core's way through the stream. It holds its rows back until it reaches a checkpoint that certifies them. If they grow too many
+ * first, as after the node has been away, it drops them and notes its chain values instead. Once a checkpoint has certified those,
+ * they are checkpoints themselves, close enough together for another core to make the rows again.
+ */
+final class CertifiedReplay implements RecordHandler {
+    /** @param rowsHeld in all, while they wait for a checkpoint */
+    record Limits(int rowsPerBatch, int rowsHeld) {}
+
+    private final Core core;
+    private final Recorder recorder;
+    private final Checkpoints checkpoints;
+    private final Limits limits;
+    private final Consumer<Batch> database;
+    private final List<Batch> held = new ArrayList<>();
+    private final List<Checkpoint> passed = new ArrayList<>();
+    private final long after;
+    private Checkpoint next;
+    private long uncertifiedRows;
+    private boolean mustBeRepeated;
+
+    /** @param after the last record that the database has */
+    CertifiedReplay(
+            Core core,
+            RecordOutput output,
+            long after,
+            Checkpoints checkpoints,
+            Limits limits,
+            Consumer<Batch> database) {
+        this.core = core;
+        this.after = after;
+        this.checkpoints = checkpoints;
+        this.limits = limits;
+        this.database = database;
+        recorder = new Recorder(core, output, after);
+    }
+
+    long sequence() {
+        return core.sequence();
+    }
+
+    /** How many more records it takes just now. */
+    long room() {
+        if (mustBeRepeated) {
+            return 0;
+        }
+        next = checkpoints.firstAfter(Math.max(after, core.sequence()));
+        return Math.max(0, (next == null ? after : next.sequence()) - core.sequence());
+    }
+
+    boolean mustBeRepeated() {
+        return mustBeRepeated;
+    }
+
+    /** @throws HistoryException if the witnesses have another chain value */
+    @Override
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        recorder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        if (next != null && sequence == next.sequence()) {
+            cut();
+            next.certifiedChain(core.control().witnesses()).ifPresent(this::onCertified);
+        } else if (recorder.rowCount() >= limits.rowsPerBatch()) {
+            cut();
+        }
+    }
+
+    private void cut() {
+        uncertifiedRows += recorder.rowCount();
+        held.add(recorder.cut());
+        passed.add(new Checkpoint.Passed(core.sequence(), core.control().timelineId(), core.chain()));
+        if (hasDroppedRows()) {
+            held.clear();
+        }
+    }
+
+    private boolean hasDroppedRows() {
+        return uncertifiedRows > limits.rowsHeld() && passed.size() > 1;
+    }
+
+    private void onCertified(long chain) {
+        if (chain != core.chain()) {
+            throw new HistoryException("its hash at " + core.sequence() + " is not that of the witnesses");
+        }
+        mustBeRepeated = hasDroppedRows();
+        passed.forEach(checkpoints::add);
+        held.forEach(database);
+        passed.clear();
+        held.clear();
+        uncertifiedRows = 0;
+    }
+}

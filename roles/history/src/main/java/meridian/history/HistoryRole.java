@@ -1,0 +1,217 @@
+package meridian.history;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import meridian.core.Core;
+import meridian.core.UnknownVersionException;
+import meridian.history.rows.RecordOutput;
+import meridian.history.rows.StateRows;
+import meridian.history.sql.Database;
+import meridian.history.sql.Progress;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.DatabaseFile;
+import meridian.platform.net.Network;
+import meridian.replica.Mailbox;
+import meridian.replica.peer.PeerClient;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+import meridian.stream.block.Timelines;
+import meridian.stream.net.Feeder;
+import meridian.stream.net.Source;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The history role: runs a core of its own over the stream, no faster than its database takes the rows. No other node waits for it,
+ * and it keeps nothing but the database, so after any trouble it starts again from where that ends. See docs/history.md.
+ */
+public final class HistoryRole implements Duty {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryRole.class);
+    private static final CertifiedReplay.Limits LIMITS = new CertifiedReplay.Limits(100_000, 2_000_000);
+    private static final int MOST_WAITING_ROWS = 500_000;
+    private static final int RECORDS_PER_CYCLE = 4_096;
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long READY_LAG_SECONDS = 10;
+
+    private final Node node;
+    private final Feeder relays;
+    private final Mailbox mailbox;
+    private final PeerClient peers;
+    private final Checkpoints checkpoints = new Checkpoints();
+    private final WitnessSurvey survey;
+    private final CoreSource cores;
+    private final DatabaseThread database;
+    private final RecordCursor records = new RecordCursor();
+    private final long startedEpochNanos;
+    private volatile Timelines timelines = Timelines.NONE;
+    private volatile Optional<String> trouble = Optional.empty();
+
+    // At most one of these two is not null.
+    private CompletableFuture<CertifiedReplay> starting;
+    private CertifiedReplay replay;
+    private long nextStartNanos;
+
+    private HistoryRole(Node node, Network network, Database target) {
+        this.node = node;
+        List<InetSocketAddress> addresses = node.cluster().nodes(NodeRole.RELAY).stream()
+                .map(NodeConfig::peerAddress)
+                .toList();
+        relays = new Feeder(node.clock(), network, addresses, Source::isConfirmed);
+        mailbox = new Mailbox(network);
+        peers = new PeerClient(network, node.clock());
+        survey = new WitnessSurvey(node, peers, checkpoints);
+        cores = new CoreSource(node, peers, mailbox, stamp -> stamp.isForeignTo(timelines));
+        database = new DatabaseThread(node, target, network::wakeUp);
+        startedEpochNanos = node.clock().epochNanos();
+        nextStartNanos = node.clock().nanoTime();
+    }
+
+    public static void start(Node node, DatabaseFile.Settings settings) {
+        Network network = node.newNetwork();
+        HistoryRole role = new HistoryRole(node, network, Database.of(settings));
+        node.admin().gauge("history_lag_seconds", "How old the last record in the database is", role::lagSeconds);
+        node.admin().readiness("history", role::whyNotReady);
+        node.run("history", network, role);
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        int work = mailbox.poll();
+        peers.expire(nowNanos);
+        followTimelines(nowNanos);
+        survey.poll(nowNanos, relays.head(nowNanos), timelines);
+        try {
+            work += replay == null ? start(nowNanos) : follow(nowNanos);
+        } catch (RuntimeException e) {
+            giveUpCore(e instanceof CompletionException ? e.getCause() : e, nowNanos);
+        }
+        relays.follow(replay == null ? 1 : replay.sequence() + 1, replay != null, nowNanos);
+        return work;
+    }
+
+    @Override
+    public long idleNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(50);
+    }
+
+    @Override
+    public void close() {
+        relays.close();
+        database.close();
+    }
+
+    private void followTimelines(long nowNanos) {
+        Timelines venue = relays.currentTimelines(nowNanos);
+        if (venue == null || venue.currentId() == timelines.currentId() || starting != null) {
+            return;
+        }
+        long reached = replay == null ? 0 : Math.max(replay.sequence(), database.sequence());
+        if (venue.idAt(reached) != timelines.idAt(reached)) {
+            replay = null;
+        }
+        timelines = venue;
+        checkpoints.keepOnlyThoseOf(venue);
+    }
+
+    private int start(long nowNanos) {
+        long oldestRecord = relays.firstAvailable(1, nowNanos);
+        boolean knowsTheStream =
+                oldestRecord != Long.MAX_VALUE && !timelines.isEmpty() && relays.currentTimelines(nowNanos) != null;
+        if (starting == null && knowsTheStream && nowNanos - nextStartNanos >= 0) {
+            starting = database.progress()
+                    .thenComposeAsync(
+                            progress ->
+                                    progress.isPresent() ? resume(progress.get(), oldestRecord) : begin(oldestRecord),
+                            mailbox);
+        } else if (starting != null && starting.isDone()) {
+            replay = starting.join();
+            starting = null;
+            trouble = Optional.empty();
+            LOG.info("following from {}, for a database that ends at {}", replay.sequence(), database.sequence());
+            return 1;
+        }
+        return 0;
+    }
+
+    private CompletableFuture<CertifiedReplay> resume(Progress progress, long oldestRecord) {
+        long shared = progress.sharedThrough(timelines);
+        if (shared < progress.sequence()) {
+            database.markAbandoned(progress, shared);
+            throw progress.abandoned(shared);
+        }
+        RecordOutput output = new RecordOutput();
+        return cores.toContinue(progress, oldestRecord, output)
+                .thenApply(core -> replayOf(core, output, progress.sequence()));
+    }
+
+    private CompletableFuture<CertifiedReplay> begin(long oldestRecord) {
+        RecordOutput output = new RecordOutput();
+        return cores.toBegin(oldestRecord, timelines.all().get(0).firstSequence(), output)
+                .thenApplyAsync(
+                        core -> {
+                            database.append(StateRows.opening(core)); // A snapshot is certified before it is offered.
+                            return replayOf(core, output, core.sequence());
+                        },
+                        mailbox);
+    }
+
+    private CertifiedReplay replayOf(Core core, RecordOutput output, long after) {
+        return new CertifiedReplay(core, output, after, checkpoints, LIMITS, database::append);
+    }
+
+    private int follow(long nowNanos) {
+        database.checkAppended();
+        checkpoints.dropThrough(database.sequence());
+        int applied = 0;
+        while (applied < RECORDS_PER_CYCLE && database.waitingRows() < MOST_WAITING_ROWS) {
+            long room = replay.room();
+            Block block = room == 0 ? null : relays.blockAt(replay.sequence() + 1, nowNanos);
+            if (block == null) {
+                break;
+            }
+            applied += records.open(block, replay.sequence() + 1).deliver(replay, room);
+        }
+        if (replay.mustBeRepeated()) {
+            LOG.info(
+                    "the records up to {} are certified, and will be replayed again for their rows", replay.sequence());
+            replay = null;
+        }
+        return applied;
+    }
+
+    private void giveUpCore(Throwable cause, long nowNanos) {
+        replay = null;
+        starting = null;
+        nextStartNanos = nowNanos + RETRY_NANOS;
+        boolean isExplained = cause instanceof HistoryException || cause instanceof UnknownVersionException;
+        Optional<String> reason = Optional.of(isExplained ? cause.getMessage() : cause.toString());
+        if (!reason.equals(trouble)) {
+            node.admin().event("history_interrupted", 0, reason.get());
+            if (!isExplained) {
+                LOG.error("the replay has failed", cause);
+            }
+        }
+        trouble = reason;
+    }
+
+    private long lagSeconds() {
+        long asOfNanos = database.timeNanos() == 0 ? startedEpochNanos : database.timeNanos();
+        return Math.max(0, TimeUnit.NANOSECONDS.toSeconds(node.clock().epochNanos() - asOfNanos));
+    }
+
+    private Optional<String> whyNotReady() {
+        if (database.timeNanos() == 0) {
+            return trouble.or(() -> Optional.of("it has written nothing yet"));
+        }
+        return trouble.or(() -> Optional.of(lagSeconds())
+                .filter(lag -> lag > READY_LAG_SECONDS)
+                .map(lag -> "the database is " + lag + " s behind"));
+    }
+}

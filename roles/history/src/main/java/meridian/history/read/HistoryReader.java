@@ -1,0 +1,66 @@
+package meridian.history.read;
+
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import meridian.history.HistoryException;
+import meridian.history.sql.Progress;
+import meridian.history.sql.Sql;
+
+/** Questions about one moment of a cluster's history. */
+public final class HistoryReader {
+    public record Asset(String symbol, int decimals) {
+        public BigDecimal amount(long atoms) {
+            return BigDecimal.valueOf(atoms, decimals);
+        }
+    }
+
+    public record Instrument(int id, String symbol, int priceDecimals, int quantityDecimals) {}
+
+    final Sql sql;
+    private final Progress progress;
+    private final Map<Integer, Asset> assets = new HashMap<>();
+    private final Map<Integer, Instrument> instruments = new HashMap<>();
+
+    /** @param sql from {@code Database.connectToRead} */
+    public HistoryReader(Sql sql, long clusterId) throws SQLException {
+        this.sql = sql;
+        progress =
+                Progress.read(sql).orElseThrow(() -> new HistoryException("the history role has written nothing yet"));
+        progress.requireCluster(clusterId);
+        if (progress.abandonedAfter().isPresent()) {
+            throw progress.abandoned(progress.abandonedAfter().getAsLong());
+        }
+        sql.forEach(
+                "select asset_id, symbol, decimals from assets",
+                row -> assets.put(row.getInt(1), new Asset(row.getString(2), row.getInt(3))));
+        sql.forEach(
+                "select instrument_id, symbol, price_decimals, quantity_decimals from instruments",
+                row -> instruments.put(
+                        row.getInt(1), new Instrument(row.getInt(1), row.getString(2), row.getInt(3), row.getInt(4))));
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    /** By its symbol in any case, or by its ID. */
+    public Instrument instrument(String name) {
+        String wanted = name.strip();
+        return instruments.values().stream()
+                .filter(instrument -> instrument.symbol().equalsIgnoreCase(wanted)
+                        || wanted.equals(Integer.toString(instrument.id())))
+                .findFirst()
+                .orElseThrow(() -> new HistoryException("the history has no instrument '" + wanted + "'"));
+    }
+
+    /** A damaged database may lack it, and must still be reconciled. */
+    Instrument instrument(int id) {
+        return instruments.computeIfAbsent(id, unknown -> new Instrument(id, "instrument " + id, 0, 0));
+    }
+
+    Asset asset(int id) {
+        return assets.computeIfAbsent(id, unknown -> new Asset("asset " + id, 0));
+    }
+}

@@ -1,0 +1,69 @@
+package meridian.history.rows;
+
+import java.util.function.Supplier;
+import meridian.core.Core;
+import meridian.core.state.Transfer;
+import meridian.protocol.Envelope;
+import meridian.protocol.ReferenceText;
+import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.FundInsuranceDecoder;
+import meridian.protocol.sbe.ListAssetDecoder;
+import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.TransferKind;
+import meridian.protocol.sbe.WithdrawDecoder;
+import org.agrona.DirectBuffer;
+
+/** The rows for an operator's request that has been carried out. Its outcome does not say what it was. */
+final class OperatorRows {
+    private final Core core;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+    OperatorRows(Core core) {
+        this.core = core;
+    }
+
+    void onDone(Batch batch, DirectBuffer request) {
+        switch (Envelope.templateId(request, 0)) {
+            case ListAssetDecoder.TEMPLATE_ID -> {
+                var listing = new ListAssetDecoder().wrapAndApplyHeader(request, 0, header);
+                StateRows.addAsset(batch, core.asset(listing.assetId()));
+            }
+            case ListInstrumentDecoder.TEMPLATE_ID -> {
+                var listing = new ListInstrumentDecoder().wrapAndApplyHeader(request, 0, header);
+                StateRows.addInstrument(
+                        batch, core.instrument(listing.instrumentId()).listing());
+            }
+            case DepositDecoder.TEMPLATE_ID -> {
+                var deposit = new DepositDecoder().wrapAndApplyHeader(request, 0, header);
+                addTransfer(batch, deposit.reference(), deposit::referenceText);
+            }
+            case WithdrawDecoder.TEMPLATE_ID -> {
+                var withdrawal = new WithdrawDecoder().wrapAndApplyHeader(request, 0, header);
+                addTransfer(batch, withdrawal.reference(), withdrawal::referenceText);
+            }
+            case FundInsuranceDecoder.TEMPLATE_ID -> {
+                var payment = new FundInsuranceDecoder().wrapAndApplyHeader(request, 0, header);
+                addTransfer(batch, payment.reference(), payment::referenceText);
+            }
+            default -> {}
+        }
+    }
+
+    /** A request with a number need not have the field for a text. */
+    private void addTransfer(Batch batch, long number, Supplier<String> text) {
+        Transfer transfer = core.transfer(number == 0 ? ReferenceText.number(text.get()) : number)
+                .transfer();
+        int custody = VenueAccount.CUSTODY.id();
+        int accountId =
+                transfer.kind() == TransferKind.FundInsurance ? VenueAccount.INSURANCE.id() : transfer.accountId();
+        boolean leaves = transfer.kind() == TransferKind.Withdrawal;
+        batch.transfer(
+                        transfer.kind().name(),
+                        leaves ? accountId : custody,
+                        leaves ? custody : accountId,
+                        transfer.assetId(),
+                        transfer.amount())
+                .add(number == 0 ? text.get() : Long.toString(number));
+    }
+}

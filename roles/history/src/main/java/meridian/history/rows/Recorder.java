@@ -1,0 +1,116 @@
+package meridian.history.rows;
+
+import meridian.core.Core;
+import meridian.core.view.InstrumentView;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.InstrumentUpdateDecoder;
+import meridian.protocol.sbe.LiquidatedDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.OrderAcceptedDecoder;
+import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderReplacedDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Applies records to a core, and turns what they do into rows. */
+public final class Recorder implements RecordHandler {
+    private static final int SEQUENCERS = 0;
+
+    private final Core core;
+    private final RecordOutput output;
+    private final TradeRows trades;
+    private final OperatorRows operations;
+    private final UnsafeBuffer request = new UnsafeBuffer();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final InstrumentUpdateDecoder update = new InstrumentUpdateDecoder();
+    private final long[] fundingIndexes = new long[Core.MAX_INSTRUMENT_ID + 1];
+    private final long firstRecorded;
+    private Batch batch;
+
+    /**
+     * @param output the core's handler
+     * @param after records up to here, which the core may have yet to reach, make no rows
+     */
+    public Recorder(Core core, RecordOutput output, long after) {
+        this.core = core;
+        this.output = output;
+        trades = new TradeRows(core);
+        operations = new OperatorRows(core);
+        firstRecorded = after + 1;
+        batch = new Batch(after);
+    }
+
+    @Override
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        if (sequence == firstRecorded) {
+            readFundingIndexes();
+        }
+        output.clear();
+        core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        if (sequence < firstRecorded) {
+            return;
+        }
+        batch.extendThrough(sequence, timeNanos);
+        if (kind == RecordKind.SERVICE && writerId == SEQUENCERS) {
+            StateRows.addTimelines(batch, core, sequence);
+        }
+        request.wrap(payload, offset, length);
+        for (int index = 0; index < output.count(); index++) {
+            addRows(output.key(index), output.bytes(), output.offset(index));
+        }
+    }
+
+    public int rowCount() {
+        return batch.rowCount();
+    }
+
+    /** Returns all that has been recorded since the last call. */
+    public Batch cut() {
+        Batch finished = batch;
+        batch = new Batch(finished.through());
+        return finished;
+    }
+
+    private void addRows(int key, DirectBuffer message, int offset) {
+        switch (Envelope.templateId(message, offset)) {
+            case OrderAcceptedDecoder.TEMPLATE_ID -> trades.onAccepted(batch, key, message, offset, request);
+            case OrderReplacedDecoder.TEMPLATE_ID -> trades.onReplaced(batch, key, message, offset);
+            case OrderCancelledDecoder.TEMPLATE_ID -> trades.onCancelled(batch, key, message, offset);
+            case OrderFilledDecoder.TEMPLATE_ID -> trades.onFilled(batch, key, message, offset);
+            case LiquidatedDecoder.TEMPLATE_ID -> trades.onLiquidated(batch, key, message, offset);
+            case DoneDecoder.TEMPLATE_ID -> operations.onDone(batch, request);
+            case InstrumentUpdateDecoder.TEMPLATE_ID -> addFunding(key, message, offset);
+            default -> {}
+        }
+    }
+
+    private void addFunding(int instrumentId, DirectBuffer message, int offset) {
+        long change = update.wrapAndApplyHeader(message, offset, header).fundingIndex() - fundingIndexes[instrumentId];
+        if (change != 0) {
+            fundingIndexes[instrumentId] += change;
+            batch.row(Table.FUNDINGS)
+                    .add(instrumentId)
+                    .add(update.indexPrice())
+                    .add(update.fundingIndex())
+                    .add(change);
+        }
+    }
+
+    private void readFundingIndexes() {
+        for (int id = 1; id <= Core.MAX_INSTRUMENT_ID; id++) {
+            InstrumentView instrument = core.instrument(id);
+            fundingIndexes[id] = instrument == null ? 0 : instrument.fundingIndex();
+        }
+    }
+}

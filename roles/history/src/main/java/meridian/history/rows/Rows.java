@@ -1,0 +1,65 @@
+package meridian.history.rows;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+
+/** New rows of one table, cell after cell. Millions may be waiting, so a cell is no object. */
+public final class Rows {
+    /** No amount of the venue comes near it. */
+    public static final long NULL = Long.MIN_VALUE;
+
+    private final int width;
+    private final LongArrayList cells = new LongArrayList();
+
+    /** The cell of a text holds its place in here. */
+    private final List<String> texts = new ArrayList<>();
+
+    private final boolean[] isText;
+
+    Rows(Table table) {
+        width = table.columns().size();
+        isText = new boolean[width];
+    }
+
+    Rows add(long number) {
+        cells.addLong(number);
+        return this;
+    }
+
+    Rows add(Enum<?> value) {
+        return add(value.name());
+    }
+
+    Rows add(String text) {
+        isText[cells.size() % width] = true;
+        texts.add(text);
+        return add(texts.size() - 1L);
+    }
+
+    Rows addNulls(int count) {
+        for (int added = 0; added < count; added++) {
+            add(NULL);
+        }
+        return this;
+    }
+
+    public int count() {
+        return cells.size() / width;
+    }
+
+    public int width() {
+        return width;
+    }
+
+    /** For a cell that has no {@link #text}. */
+    public long number(int row, int column) {
+        return cells.getLong(row * width + column);
+    }
+
+    /** Null unless the cell holds one. */
+    public String text(int row, int column) {
+        long place = number(row, column);
+        return isText[column] && place != NULL ? texts.get((int) place) : null;
+    }
+}

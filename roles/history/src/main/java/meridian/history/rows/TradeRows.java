@@ -1,0 +1,157 @@
+package meridian.history.rows;
+
+import java.math.BigInteger;
+import meridian.core.Core;
+import meridian.core.view.Listing;
+import meridian.protocol.sbe.ChangeCause;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.LiquidatedDecoder;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.OrderAcceptedDecoder;
+import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.Side;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
+
+/** The rows for what traders' sessions are told. */
+final class TradeRows {
+    private static final int MARGIN_ASSET = 1;
+
+    /** @param baseAtoms in one unit of quantity; 0 for a perpetual */
+    private record Book(int baseAssetId, int quoteAssetId, long baseAtoms) {}
+
+    private final Core core;
+    private final Int2IntHashMap accountOfSession = new Int2IntHashMap(0);
+    private final Book[] books = new Book[Core.MAX_INSTRUMENT_ID + 1];
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final NewOrderDecoder order = new NewOrderDecoder();
+    private final OrderAcceptedDecoder accepted = new OrderAcceptedDecoder();
+    private final OrderReplacedDecoder replaced = new OrderReplacedDecoder();
+    private final OrderCancelledDecoder cancelled = new OrderCancelledDecoder();
+    private final OrderFilledDecoder fill = new OrderFilledDecoder();
+    private final LiquidatedDecoder liquidated = new LiquidatedDecoder();
+
+    TradeRows(Core core) {
+        this.core = core;
+    }
+
+    void onAccepted(Batch batch, int sessionId, DirectBuffer response, int offset, DirectBuffer request) {
+        accepted.wrapAndApplyHeader(response, offset, header);
+        order.wrapAndApplyHeader(request, 0, header);
+        orderEvent(batch, sessionId, accepted.clientOrderId(), "Accepted")
+                .add(accepted.quantity())
+                .add(accepted.price())
+                .add(accepted.instrumentId())
+                .add(accepted.side())
+                .add(order.orderType())
+                .add(order.timeInForce())
+                .addNulls(1);
+    }
+
+    void onReplaced(Batch batch, int sessionId, DirectBuffer response, int offset) {
+        replaced.wrapAndApplyHeader(response, offset, header);
+        orderEvent(batch, sessionId, replaced.orderRef(), "Replaced")
+                .add(replaced.quantity())
+                .add(replaced.price())
+                .addNulls(5);
+    }
+
+    void onCancelled(Batch batch, int sessionId, DirectBuffer response, int offset) {
+        cancelled.wrapAndApplyHeader(response, offset, header);
+        orderEvent(batch, sessionId, cancelled.orderRef(), "Cancelled")
+                .add(cancelled.quantity())
+                .addNulls(5)
+                .add(cancelled.reason());
+    }
+
+    void onFilled(Batch batch, int sessionId, DirectBuffer response, int offset) {
+        fill.wrapAndApplyHeader(response, offset, header);
+        Book book = book(fill.instrumentId());
+        Rows row = batch.row(Table.FILLS)
+                .add(fill.executionId())
+                .add(accountOf(sessionId))
+                .add(fill.orderRef() == 0 ? 0 : sessionId)
+                .add(fill.orderRef())
+                .add(fill.instrumentId())
+                .add(fill.side())
+                .add(fill.liquidity())
+                .add(fill.price())
+                .add(fill.quantity())
+                .add(fill.openQuantity())
+                .add(book.quoteAssetId())
+                .add(fill.proceeds())
+                .add(fill.funding())
+                .add(fill.fee());
+        if (book.baseAtoms() == 0) {
+            row.addNulls(2);
+        } else {
+            row.add(book.baseAssetId())
+                    .add((fill.side() == Side.Buy ? fill.quantity() : -fill.quantity()) * book.baseAtoms());
+        }
+        if (fill.liquidity() == Liquidity.Maker) { // Each trade on a book has exactly one.
+            batch.candles().onTrade(fill.sequence(), fill.time(), fill.instrumentId(), fill.price(), fill.quantity());
+        }
+    }
+
+    void onLiquidated(Batch batch, int sessionId, DirectBuffer response, int offset) {
+        if (liquidated.wrapAndApplyHeader(response, offset, header).isCopy() == Flag.Yes) {
+            return;
+        }
+        int accountId = accountOf(sessionId);
+        batch.row(Table.LIQUIDATIONS)
+                .add(accountId)
+                .add(liquidated.instrumentId())
+                .add(liquidated.quantity())
+                .add(liquidated.penalty())
+                .add(liquidated.insurancePaid());
+        payMargin(batch, ChangeCause.LiquidationPenalty, accountId, VenueAccount.INSURANCE.id(), liquidated.penalty());
+        payMargin(
+                batch,
+                ChangeCause.InsurancePayment,
+                VenueAccount.INSURANCE.id(),
+                accountId,
+                liquidated.insurancePaid());
+    }
+
+    private static void payMargin(Batch batch, ChangeCause cause, int fromAccountId, int toAccountId, long amount) {
+        if (amount != 0) {
+            batch.transfer(cause.name(), fromAccountId, toAccountId, MARGIN_ASSET, amount)
+                    .addNulls(1);
+        }
+    }
+
+    private Rows orderEvent(Batch batch, int sessionId, long orderRef, String event) {
+        return batch.row(Table.ORDER_EVENTS)
+                .add(accountOf(sessionId))
+                .add(sessionId)
+                .add(orderRef)
+                .add(event);
+    }
+
+    private int accountOf(int sessionId) {
+        int accountId = accountOfSession.get(sessionId);
+        if (accountId == 0) {
+            accountId = core.session(sessionId).accountId();
+            accountOfSession.put(sessionId, accountId);
+        }
+        return accountId;
+    }
+
+    private Book book(int instrumentId) {
+        if (books[instrumentId] == null) {
+            Listing listing = core.instrument(instrumentId).listing();
+            long baseAtoms = listing.kind() == InstrumentKind.Spot
+                    ? BigInteger.TEN
+                            .pow(core.asset(listing.baseAssetId()).decimals() - listing.quantityDecimals())
+                            .longValueExact()
+                    : 0;
+            books[instrumentId] = new Book(listing.baseAssetId(), listing.quoteAssetId(), baseAtoms);
+        }
+        return books[instrumentId];
+    }
+}

@@ -1,0 +1,53 @@
+package meridian.history.sql;
+
+import java.sql.SQLException;
+import java.util.List;
+import meridian.history.rows.Candles;
+
+/** The one table whose rows change, since a minute spans many batches. */
+final class CandleTable {
+    private static final String MERGE = """
+            insert into candles (sequence, time_nanos, instrument_id, open, high, low, close, volume, trades)
+            values (?, ?, ?, ?, ?, ?, ?, ?, ?)
+            on conflict (instrument_id, time_nanos) do update set
+                sequence = excluded.sequence,
+                high = case when excluded.high > candles.high then excluded.high else candles.high end,
+                low = case when excluded.low < candles.low then excluded.low else candles.low end,
+                close = excluded.close,
+                volume = candles.volume + excluded.volume,
+                trades = candles.trades + excluded.trades""";
+
+    private CandleTable() {}
+
+    static void merge(Sql sql, Candles candles) throws SQLException {
+        sql.updateForEach(MERGE, candles.all().stream().map(candle -> new Object[] {
+            candle.sequence(),
+            candle.minuteNanos(),
+            candle.instrumentId(),
+            candle.open(),
+            candle.high(),
+            candle.low(),
+            candle.close(),
+            candle.volume(),
+            candle.trades()
+        }));
+    }
+
+    /** Makes the candles that had trades after a record again, from the fills that are left. */
+    static void rebuildAfter(Sql sql, long sequence) throws SQLException {
+        List<Long> firstMinute = sql.list(
+                "select time_nanos from candles where sequence > ? order by time_nanos limit 1",
+                row -> row.getLong(1),
+                sequence);
+        if (firstMinute.isEmpty()) {
+            return;
+        }
+        Candles candles = new Candles();
+        sql.forEach(
+                "select sequence, time_nanos, instrument_id, price, quantity from fills where liquidity = 'Maker' and time_nanos >= ? order by execution_id",
+                row -> candles.onTrade(row.getLong(1), row.getLong(2), row.getInt(3), row.getLong(4), row.getLong(5)),
+                firstMinute.get(0));
+        sql.update("delete from candles where time_nanos >= ?", firstMinute.get(0));
+        merge(sql, candles);
+    }
+}

@@ -1,0 +1,29 @@
+package meridian.history.sql;
+
+import java.sql.SQLException;
+import meridian.history.rows.Rows;
+import meridian.history.rows.Table;
+import meridian.platform.config.DatabaseFile;
+
+/** What differs between the two kinds of database. Its {@code toString} says where it is, and holds no password. */
+public interface Database {
+    static Database of(DatabaseFile.Settings settings) {
+        return settings instanceof DatabaseFile.Server server
+                ? new PostgresDatabase(server)
+                : new SqliteDatabase(((DatabaseFile.Embedded) settings).file());
+    }
+
+    /** Creates the tables, or brings them up to date. */
+    void migrate() throws SQLException;
+
+    /** For the role. It fails rather than wait for ever, and leaves no lock behind if its machine dies. */
+    Sql connectToAppend() throws SQLException;
+
+    /** For a command. It sees one moment of the history, however long it takes. */
+    Sql connectToRead() throws SQLException;
+
+    /** For a command that deletes or moves rows. */
+    Sql connectToMaintain() throws SQLException;
+
+    void insert(Sql sql, Table table, Rows rows) throws SQLException;
+}

@@ -1,0 +1,101 @@
+package meridian.history.sql;
+
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import meridian.history.rows.Rows;
+import meridian.history.rows.Table;
+import meridian.platform.config.DatabaseFile;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.ds.PGSimpleDataSource;
+
+final class PostgresDatabase implements Database {
+    private static final int PATIENCE_SECONDS = 60;
+
+    /** The server works on one piece while the next is written. */
+    private static final int PIECE_CHARS = 64 << 10;
+
+    private final DatabaseFile.Server server;
+
+    PostgresDatabase(DatabaseFile.Server server) {
+        this.server = server;
+    }
+
+    @Override
+    public void migrate() throws SQLException {
+        Migrations.apply(source(), "common", "postgresql");
+    }
+
+    @Override
+    public Sql connectToAppend() throws SQLException {
+        PGSimpleDataSource source = source();
+        source.setSocketTimeout(PATIENCE_SECONDS);
+        source.setOptions("-c idle_in_transaction_session_timeout=" + PATIENCE_SECONDS
+                + "s -c tcp_keepalives_idle=30 -c tcp_keepalives_interval=5");
+        return new Sql(source.getConnection());
+    }
+
+    @Override
+    public Sql connectToRead() throws SQLException {
+        Connection connection = source().getConnection();
+        connection.setReadOnly(true);
+        connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+        return new Sql(connection);
+    }
+
+    @Override
+    public Sql connectToMaintain() throws SQLException {
+        return new Sql(source().getConnection());
+    }
+
+    @Override
+    public void insert(Sql sql, Table table, Rows rows) throws SQLException {
+        CopyIn copy = sql.connection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("copy " + table.label() + " (" + String.join(", ", table.columns())
+                        + ") from stdin (format csv)");
+        StringBuilder piece = new StringBuilder();
+        for (int row = 0; row < rows.count(); row++) {
+            appendLine(piece, rows, row);
+            if (piece.length() >= PIECE_CHARS || row == rows.count() - 1) {
+                byte[] bytes = piece.toString().getBytes(StandardCharsets.UTF_8);
+                copy.writeToCopy(bytes, 0, bytes.length);
+                piece.setLength(0);
+            }
+        }
+        copy.endCopy();
+    }
+
+    private static void appendLine(StringBuilder csv, Rows rows, int row) {
+        for (int column = 0; column < rows.width(); column++) {
+            String text = rows.text(row, column);
+            if (text != null) {
+                csv.append('"').append(text.replace("\"", "\"\"")).append('"');
+            } else if (rows.number(row, column) != Rows.NULL) {
+                csv.append(rows.number(row, column));
+            }
+            csv.append(column == rows.width() - 1 ? '\n' : ',');
+        }
+    }
+
+    private PGSimpleDataSource source() {
+        PGSimpleDataSource source = new PGSimpleDataSource();
+        source.setServerNames(new String[] {server.host()});
+        source.setPortNumbers(new int[] {server.port()});
+        source.setDatabaseName(server.database());
+        source.setUser(server.user());
+        source.setPassword(server.password());
+        source.setApplicationName("meridian");
+        source.setTcpKeepAlive(true);
+        source.setSslMode(server.authority().isPresent() ? "verify-full" : "disable");
+        server.authority().ifPresent(file -> source.setSslRootCert(file.toString()));
+        return source;
+    }
+
+    @Override
+    public String toString() {
+        return server.toString();
+    }
+}

@@ -1,0 +1,8 @@
+package meridian.history.sql;
+
+import java.sql.SQLException;
+
+@FunctionalInterface
+public interface SqlCall<T> {
+    T call() throws SQLException;
+}
