@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -13,6 +14,7 @@ import meridian.migration.FileTrees;
 import meridian.migration.format6.OldNode;
 import meridian.operator.local.Directories;
 import meridian.operator.local.StartRecords;
+import meridian.platform.config.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,9 +41,12 @@ class MigrationTest {
                     .contains("The cluster is migrated")
                     .doesNotContain("lost");
             assertThat(Shell.succeed(directory, "migrate")).contains("already");
+            addHistory(directory);
             Shell.succeed(directory, "up");
 
             old.letClientsCheck();
+            assertThat(Shell.succeed(directory, "statement 11")).contains("Opening", "the history begins at");
+            assertThat(Shell.succeed(directory, "reconcile")).contains("no difference");
             assertThat(Shell.succeed(directory, "replay --from 1 --to 200")
                             .lines()
                             .map(MigrationTest::withoutFields))
@@ -71,6 +76,22 @@ class MigrationTest {
             Shell.succeed(directory, "down --erase");
             assertThat(directory).doesNotExist();
         }
+    }
+
+    /** As docs/history.md says. */
+    private static void addHistory(Path directory) throws IOException {
+        Files.writeString(directory.resolve("history.toml"), "file = \"history-1/history.db\"\n");
+        Files.writeString(
+                directory.resolve("cluster.toml"), """
+
+                [[node]]
+                id = 99
+                name = "history-1"
+                roles = ["history"]
+                host = "127.0.0.1"
+                port = %d
+                directory = "history-1"
+                """.formatted(FreePorts.next()), StandardOpenOption.APPEND);
     }
 
     /** It follows docs/runbooks/migration.md, with copies of directories in place of rsync. */

@@ -41,6 +41,9 @@ public final class DatabaseFile {
             return new Embedded(file.resolveSibling(table.path("file", "history.db")));
         }
         table.allowOnly(List.of("host", "port", "database", "user", "password", "authority"));
+        if (table.content().path("host").asText().matches("(?s).*[/@=].*")) {
+            throw table.refusal("host", "must be a name or an address alone"); // A URL may hold the password.
+        }
         String host = table.host("host", "10.0.0.9");
         if (!table.has("authority") && !LOOPBACK.contains(host)) {
             throw table.refusal(

@@ -1,0 +1,282 @@
+package meridian.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import meridian.core.Core;
+import meridian.history.read.Fills;
+import meridian.history.read.HistoryReader;
+import meridian.history.read.Reconciliation;
+import meridian.history.read.Statement;
+import meridian.history.rows.Batch;
+import meridian.history.rows.RecordOutput;
+import meridian.history.rows.Recorder;
+import meridian.history.rows.StateRows;
+import meridian.history.rows.Table;
+import meridian.history.sql.Database;
+import meridian.history.sql.HistoryWriter;
+import meridian.history.sql.Progress;
+import meridian.history.sql.Sql;
+import meridian.history.sql.Upkeep;
+import meridian.platform.config.DatabaseFile;
+import meridian.stream.block.Timelines;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LedgerTest {
+    private static final int RECORDS = 40_000;
+    private static final int HALF = RECORDS / 2;
+    private static final long CLUSTER = 7;
+    private static final GeneratedVenue VENUE = new GeneratedVenue(1, RECORDS);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void everyKindOfMovementIsBookedToTheAtom() throws SQLException {
+        Set<String> seen = new HashSet<>();
+        for (int seed = 1; seed <= 8; seed++) {
+            GeneratedVenue venue = new GeneratedVenue(seed, RECORDS);
+            Database database = database("seed-" + seed);
+            Core core = write(venue, database, 0, RECORDS);
+
+            assertThat(differences(database, core)).as("seed " + seed).isEmpty();
+            seen.addAll(select(
+                    database,
+                    "select kind from ledger union select liquidity from fills"
+                            + " union select 'fees taken out' from transfers where from_account_id = 0"));
+            for (String row :
+                    select(database, "select instrument_id, sum(change) from fundings group by instrument_id")) {
+                int instrumentId = Integer.parseInt(row.substring(0, row.indexOf(' ')));
+                assertThat(row)
+                        .isEqualTo(instrumentId + " "
+                                + core.instrument(instrumentId).fundingIndex());
+                seen.add("a funding time");
+            }
+        }
+        assertThat(seen)
+                .contains(
+                        "Trade",
+                        "RealisedProfit",
+                        "Funding",
+                        "Fee",
+                        "Deposit",
+                        "Withdrawal",
+                        "FundInsurance",
+                        "LiquidationPenalty",
+                        "InsurancePayment",
+                        "Liquidation",
+                        "Deleveraging",
+                        "Settlement",
+                        "fees taken out",
+                        "a funding time");
+    }
+
+    @Test
+    void aDatabaseThatBeginsLateHasOpeningBalancesAndPositions() throws SQLException {
+        Database database = database("late");
+        Core core = write(VENUE, database, HALF, RECORDS);
+
+        assertThat(select(database, "select * from opening_positions")).isNotEmpty();
+        assertThat(differences(database, core)).isEmpty();
+    }
+
+    @Test
+    void aRestartFromAnOlderStateLosesAndRepeatsNothing() throws SQLException {
+        write(VENUE, database("whole"), 0, RECORDS);
+        write(VENUE, database("restarted"), 0, HALF + 1);
+        write(VENUE, database("restarted"), HALF / 2, RECORDS);
+
+        assertThat(everyRow(database("restarted"))).isEqualTo(everyRow(database("whole")));
+    }
+
+    @Test
+    void aBatchGoesInOnceAndOnlyAtItsPlaceInItsOwnClustersDatabase() throws SQLException {
+        RecordOutput output = new RecordOutput();
+        Core core = new Core(output);
+        Batch opening = StateRows.opening(core);
+        Recorder recorder = new Recorder(core, output, 0);
+        VENUE.play(0, 2_000, recorder);
+        Batch first = recorder.cut();
+        VENUE.play(2_000, 4_000, recorder);
+        Batch second = recorder.cut();
+
+        try (HistoryWriter writer = new HistoryWriter(database("one"), CLUSTER);
+                HistoryWriter foreign = new HistoryWriter(database("one"), CLUSTER + 1)) {
+            assertThat(writer.append(opening)).isTrue();
+            assertThat(writer.append(second)).isFalse();
+            assertThatThrownBy(() -> foreign.append(first)).hasMessageContaining("history of cluster 0000000000000007");
+            assertThat(writer.append(first) && writer.append(first) && writer.append(second))
+                    .isTrue();
+            assertThat(writer.append(first)).isFalse();
+        }
+        assertThat(differences(database("one"), core)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "update fills set fee = fee + 1 where rowid = 1",
+                "delete from fills where execution_id = (select min(execution_id) from fills where base_asset_id is null)",
+                "update fills set quantity = quantity + 1 where rowid = (select min(rowid) from fills where base_asset_id is null)",
+                "insert into transfers select * from transfers limit 1",
+                "insert into transfers values (1, 1, 'Deposit', 0, -1, 1, 1, null)",
+                "insert into transfers values (1, 1, 'Deposit', 777777, 777778, 999, 1, null)"
+            })
+    void aPlantedDifferenceIsFound(String plant) throws SQLException {
+        Core core = write(VENUE, database("planted"), 0, 5_000);
+        try (Sql sql = database("planted").connectToMaintain()) {
+            assertThat(sql.update(plant)).isPositive();
+            sql.commit();
+        }
+
+        assertThat(differences(database("planted"), core)).isNotEmpty();
+    }
+
+    @Test
+    void aRewindLeavesWhatWouldHaveBeenWrittenAndKeepsTheRest() throws SQLException {
+        Database rewound = database("rewound");
+        Core core = write(VENUE, rewound, 0, RECORDS);
+        long last = Long.parseLong(select(rewound, "select sequence - 1 from candles order by trades desc limit 1")
+                .get(0));
+        write(VENUE, database("short"), 0, last);
+        List<String> laterFills = select(rewound, "select count(*) from fills where sequence > " + last);
+        try (HistoryWriter writer = new HistoryWriter(rewound, CLUSTER)) {
+            writer.markAbandoned(writer.progress().orElseThrow(), last);
+        }
+        assertThatThrownBy(() -> differences(rewound, core)).hasMessageContaining("rewind-history");
+
+        try (Sql sql = rewound.connectToMaintain()) {
+            Upkeep.rewind(sql, CLUSTER);
+        }
+
+        assertThat(everyRow(rewound)).isEqualTo(everyRow(database("short")));
+        assertThat(select(rewound, "select count(*) from abandoned_fills")).isEqualTo(laterFills);
+    }
+
+    @Test
+    void aDatabaseSharesTheVenuesRecordsUntilEitherBeginsATimelineOfItsOwn() {
+        Timelines first = Timelines.NONE.then(0xA, 1, 0);
+        Timelines own = first.then(0xB, 50, 0);
+        Progress progress = new Progress(CLUSTER, 0, 0, 100, 0, OptionalLong.empty(), own);
+
+        assertThat(progress.sharedThrough(own.then(0xC, 101, 0))).isEqualTo(100);
+        assertThat(progress.sharedThrough(own.then(0xC, 100, 0))).isEqualTo(99);
+        assertThat(progress.sharedThrough(first.then(0xC, 20, 0))).isEqualTo(19);
+        assertThat(progress.sharedThrough(first.then(0xC, 500, 0))).isEqualTo(49);
+    }
+
+    @Test
+    void pagesOfFillsJoinUpAndStatementsEndInTheBalances() throws SQLException {
+        Core core = write(VENUE, database("read"), 0, HALF);
+        int accountId = Integer.parseInt(
+                select(database("read"), "select account_id from fills group by 1 order by count(*) desc limit 1")
+                        .get(0));
+        try (Sql sql = database("read").connectToRead()) {
+            HistoryReader history = new HistoryReader(sql, CLUSTER);
+            List<Fills.Place> places = new ArrayList<>(List.of(new Fills.Place(Long.MAX_VALUE, 0)));
+            for (int before = 0; before < places.size(); ) {
+                before = places.size();
+                new Fills(accountId, 0, 0, places.get(before - 1), 7)
+                        .forEach(history, fill -> places.add(fill.place()));
+            }
+            assertThat(places.stream()
+                            .skip(1)
+                            .map(place -> Long.toString(place.executionId()))
+                            .toList())
+                    .isEqualTo(select(
+                            database("read"),
+                            "select execution_id from fills where account_id = " + accountId + " order by 1 desc"));
+
+            Map<String, Long> closing = new HashMap<>();
+            new Statement(accountId, places.get(places.size() / 2).timeNanos(), Long.MAX_VALUE)
+                    .forEach(
+                            history,
+                            line -> closing.put(
+                                    line.asset(), line.balance().unscaledValue().longValueExact()));
+            assertThat(core.account(accountId).balances())
+                    .isNotEmpty()
+                    .allSatisfy(held -> assertThat(closing)
+                            .containsEntry(core.asset(held.assetId()).symbol(), held.balance()));
+        }
+    }
+
+    @Test
+    void pruningTakesOnlyOrdersThatEndedWithoutAFill() throws SQLException {
+        Database database = database("pruned");
+        write(VENUE, database, 0, HALF);
+        String traded = "(session_id, order_ref) in (select session_id, order_ref from fills)";
+        String open =
+                "(session_id, order_ref) not in (select session_id, order_ref from order_events where event = 'Cancelled')";
+        List<String> before = select(database, "select * from order_events where " + traded + " or " + open);
+
+        try (Sql sql = database.connectToMaintain()) {
+            assertThat(Upkeep.pruneOrders(sql, CLUSTER, 0)).isZero();
+            assertThat(Upkeep.pruneOrders(sql, CLUSTER, Long.MAX_VALUE)).isPositive();
+        }
+
+        assertThat(select(database, "select * from order_events")).isEqualTo(before);
+        
+    }
+
+    private Database database(String name) {
+        return Database.of(new DatabaseFile.Embedded(directory.resolve(name + " ?#%.db")));
+    }
+
+    private static Core write(GeneratedVenue venue, Database database, long coreStart, long through)
+            throws SQLException {
+        RecordOutput output = new RecordOutput();
+        Core core = venue.coreAt(coreStart, output);
+        try (HistoryWriter writer = new HistoryWriter(database, CLUSTER)) {
+            if (writer.progress().isEmpty()) {
+                writer.append(StateRows.opening(core));
+            }
+            Recorder recorder =
+                    new Recorder(core, output, writer.progress().orElseThrow().sequence());
+            while (core.sequence() < through) {
+                venue.play(core.sequence(), Math.min(through, core.sequence() + 3_001), recorder);
+                assertThat(writer.append(recorder.cut())).isTrue();
+            }
+        }
+        return core;
+    }
+
+    private static List<Reconciliation.Difference> differences(Database database, Core core) throws SQLException {
+        try (Sql sql = database.connectToRead()) {
+            return new Reconciliation(new HistoryReader(sql, CLUSTER), core).differences();
+        }
+    }
+
+    private static List<String> everyRow(Database database) throws SQLException {
+        List<String> rows = select(database, "select * from candles");
+        for (Table table : Table.values()) {
+            rows.addAll(select(database, "select * from " + table.label()));
+        }
+        Collections.sort(rows);
+        return rows;
+    }
+
+    private static List<String> select(Database database, String query) throws SQLException {
+        try (Sql sql = database.connectToRead()) {
+            return sql.list(query, row -> {
+                List<String> cells = new ArrayList<>();
+                for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+                    cells.add(row.getString(column));
+                }
+                return String.join(" ", cells);
+            });
+        }
+    }
+}
