@@ -350,3 +350,23 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="RecordRefused"}', value: 1}
+
+  - name: the history's database dies, on a venue that keeps its records for four hours
+    interval: 1m
+    input_series:
+      - {series: 'meridian_leader{node="a"}', values: 1x70}
+      - {series: 'meridian_retention_seconds{node="m"}', values: 14400x70}
+      - {series: 'up{job="meridian",node="h",role="history"}', values: 1x70}
+      - {series: 'meridian_up_and_ready{job="meridian",node="h",role="history"}', values: 1 0x70}
+      - {series: 'meridian_history_lag_seconds{node="h"}', values: 0+60x70}
+    promql_expr_test:
+      - {eval_time: 4m, expr: &history 'count by (alertname) (ALERTS{alertstate="firing",alertname=~"History.*|RoleUnavailable"})', exp_samples: []}
+      - eval_time: 32m
+        expr: *history
+        exp_samples:
+          - {labels: '{alertname="HistoryStalled"}', value: 1}
+      - eval_time: 62m
+        expr: *history
+        exp_samples:
+          - {labels: '{alertname="HistoryStalled"}', value: 1}
+          - {labels: '{alertname="HistoryMayMissRecords"}', value: 1}

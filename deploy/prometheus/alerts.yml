@@ -33,7 +33,7 @@ groups:
           summary: Output has stopped for want of a majority of witnesses
           runbook: runbooks/lost-quorum.md
       - alert: RoleUnavailable
-        expr: count by (role) (up{job="meridian"}) unless count by (role) (meridian_up_and_ready == 1)
+        expr: count by (role) (up{job="meridian",role!="history"}) unless count by (role) (meridian_up_and_ready == 1)
         for: 15s
         labels: {severity: page}
         annotations:
@@ -327,3 +327,19 @@ groups:
           summary: "For want of disk the venue {{ if gt $value 1.0 }}has halted{{ else }}takes only closing orders{{ end }}"
           top_writer: *top_writer
           runbook: runbooks/full-disk.md
+
+  - name: meridian-history
+    rules:
+      - alert: HistoryStalled
+        expr: up{job="meridian",role="history"} unless meridian_up_and_ready == 1
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has been down or behind for half an hour. It must catch up within the retention period"
+          runbook: runbooks/history-behind.md
+      - alert: HistoryMayMissRecords
+        expr: meridian_history_lag_seconds > scalar(max(meridian_retention_seconds > 0)) / 4
+        labels: {severity: page}
+        annotations:
+          summary: The database of {{ $labels.node }} is behind by a quarter of the retention period
+          runbook: runbooks/history-behind.md

@@ -63,6 +63,7 @@ class AlertRulesTest {
                         NodeRole.RISK,
                         NodeRole.DROPCOPY,
                         NodeRole.CLEARING,
+                        NodeRole.HISTORY,
                         NodeRole.SNAPSHOTTER)
                 .forEach(role -> layout.nodes(role, 1));
         try (LocalCluster cluster =

@@ -228,7 +228,6 @@ class LedgerTest {
         }
 
         assertThat(select(database, "select * from order_events")).isEqualTo(before);
-        
     }
 
     private Database database(String name) {
