@@ -39,6 +39,7 @@ class PoisonedRecordTest {
         ClusterLayout layout = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 1)
                 .nodes(NodeRole.RELAY, 1)
+                .nodes(NodeRole.HISTORY, 1)
                 .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 3)
                 .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 1)
                 .nodes(Set.of(NodeRole.ORDERS, NodeRole.QUERIES), 1);
@@ -89,6 +90,8 @@ class PoisonedRecordTest {
         });
         expectAgreementWithAReplay();
 
+        expectTheHistoryToFollow();
+
         // These do not throw, and have no files that would warn them.
         List<NodeConfig> replicas = cluster.config().replicas();
         replicas.forEach(node -> cluster.process(node.name()).kill());
@@ -96,6 +99,9 @@ class PoisonedRecordTest {
         restart(replicas, Distribution.current());
         cluster.awaitReady(PATIENCE);
         assertThat(meridian("account")).contains(" 0 open orders");
+        cluster.wipe("history-1");
+        cluster.start("history-1", Distribution.current());
+        expectTheHistoryToFollow();
         expectAgreementWithAReplay();
     }
 
@@ -139,6 +145,15 @@ class PoisonedRecordTest {
 
     private void expectAgreementWithAReplay() {
         assertThat(meridian("hashes --replay")).contains("(replayed here)", "all that answered agree");
+    }
+
+    private void expectTheHistoryToFollow() {
+        long head = cluster.venue().presentSequence();
+        NodeConfig history = cluster.cluster().node("history-1");
+        Await.until(
+                "the history",
+                PATIENCE,
+                () -> Await.unless(cluster.cluster().status(history).sequence() >= head, "it is behind"));
     }
 
     private String reject(long sequence) {

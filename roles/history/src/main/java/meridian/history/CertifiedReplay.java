@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.core.Core;
+import meridian.core.UnknownVersionException;
 import meridian.history.rows.Batch;
 import meridian.history.rows.RecordOutput;
 import meridian.history.rows.Recorder;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.replica.poison.RecordGate;
 import org.agrona.DirectBuffer;
 
 /**
@@ -20,8 +22,20 @@ final class CertifiedReplay implements RecordHandler {
     /** @param rowsHeld in all, while they wait for a checkpoint */
     record Limits(int rowsPerBatch, int rowsHeld) {}
 
+    static final class RecordFailure extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final long sequence;
+
+        RecordFailure(long sequence, Throwable cause) {
+            super("record " + sequence + " throws " + cause, cause);
+            this.sequence = sequence;
+        }
+    }
+
     private final Core core;
     private final Recorder recorder;
+    private final RecordGate gate;
     private final Checkpoints checkpoints;
     private final Limits limits;
     private final Consumer<Batch> database;
@@ -37,11 +51,13 @@ final class CertifiedReplay implements RecordHandler {
             Core core,
             RecordOutput output,
             long after,
+            RecordGate gate,
             Checkpoints checkpoints,
             Limits limits,
             Consumer<Batch> database) {
         this.core = core;
         this.after = after;
+        this.gate = gate;
         this.checkpoints = checkpoints;
         this.limits = limits;
         this.database = database;
@@ -75,7 +91,25 @@ final class CertifiedReplay implements RecordHandler {
             DirectBuffer payload,
             int offset,
             int length) {
-        recorder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        if (!gate.admits(sequence)) {
+            mustBeRepeated = true; // It has applied a record that later votes have rejected.
+        }
+        if (mustBeRepeated) {
+            return;
+        }
+        try {
+            recorder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        } catch (UnknownVersionException e) {
+            throw new HistoryException(e.getMessage());
+        } catch (RuntimeException | StackOverflowError | AssertionError e) {
+            throw new RecordFailure(sequence, e);
+        }
+        if (kind == RecordKind.SERVICE) {
+            gate.afterNodeRecord(sequence, writerId, payload, offset, length);
+        }
+        if (core.control().witnessesJustChanged()) {
+            gate.witnessesChanged(sequence, core.control().witnesses());
+        }
         if (next != null && sequence == next.sequence()) {
             cut();
             next.certifiedChain(core.control().witnesses()).ifPresent(this::onCertified);
@@ -99,6 +133,7 @@ final class CertifiedReplay implements RecordHandler {
 
     private void onCertified(long chain) {
         if (chain != core.chain()) {
+            checkpoints.drop(next); // The votes that reject a record may lie beyond it.
             throw new HistoryException("its hash at " + core.sequence() + " is not that of the witnesses");
         }
         mustBeRepeated = hasDroppedRows();

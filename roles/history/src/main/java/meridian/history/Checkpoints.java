@@ -24,6 +24,10 @@ final class Checkpoints {
         return next == null ? null : next.getValue();
     }
 
+    void drop(Checkpoint checkpoint) {
+        bySequence.remove(checkpoint.sequence());
+    }
+
     void dropThrough(long sequence) {
         bySequence.headMap(sequence, true).clear();
     }

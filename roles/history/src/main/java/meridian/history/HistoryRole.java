@@ -1,13 +1,15 @@
 package meridian.history;
 
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
-import meridian.core.UnknownVersionException;
 import meridian.history.rows.RecordOutput;
 import meridian.history.rows.StateRows;
 import meridian.history.sql.Database;
@@ -20,6 +22,7 @@ import meridian.platform.config.DatabaseFile;
 import meridian.platform.net.Network;
 import meridian.replica.Mailbox;
 import meridian.replica.peer.PeerClient;
+import meridian.replica.poison.RecordGate;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.block.Timelines;
@@ -49,6 +52,10 @@ public final class HistoryRole implements Duty {
     private final CoreSource cores;
     private final DatabaseThread database;
     private final RecordCursor records = new RecordCursor();
+
+    /** Poisoned records, which the core is to pass over. One that throws is tried as such, and the next checkpoint shows if it was. */
+    private final Set<Long> rejected = new HashSet<>();
+
     private final long startedEpochNanos;
     private volatile Timelines timelines = Timelines.NONE;
     private volatile Optional<String> trouble = Optional.empty();
@@ -163,7 +170,8 @@ public final class HistoryRole implements Duty {
     }
 
     private CertifiedReplay replayOf(Core core, RecordOutput output, long after) {
-        return new CertifiedReplay(core, output, after, checkpoints, LIMITS, database::append);
+        RecordGate gate = new RecordGate(core, new TreeSet<>(rejected), rejected, sequence -> timelines.idAt(sequence));
+        return new CertifiedReplay(core, output, after, gate, checkpoints, LIMITS, database::append);
     }
 
     private int follow(long nowNanos) {
@@ -190,7 +198,12 @@ public final class HistoryRole implements Duty {
         replay = null;
         starting = null;
         nextStartNanos = nowNanos + RETRY_NANOS;
-        boolean isExplained = cause instanceof HistoryException || cause instanceof UnknownVersionException;
+        if (cause instanceof CertifiedReplay.RecordFailure failure) {
+            rejected.add(failure.sequence);
+        } else {
+            rejected.clear();
+        }
+        boolean isExplained = cause instanceof HistoryException;
         Optional<String> reason = Optional.of(isExplained ? cause.getMessage() : cause.toString());
         if (!reason.equals(trouble)) {
             node.admin().event("history_interrupted", 0, reason.get());

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.history.rows.Batch;
 import meridian.history.rows.RecordOutput;
 import meridian.protocol.OutputHandler;
+import meridian.replica.poison.RecordGate;
 import org.junit.jupiter.api.Test;
 
 class CertifiedReplayTest {
@@ -71,8 +74,10 @@ class CertifiedReplayTest {
 
     private CertifiedReplay newReplay(int rowsHeld) {
         RecordOutput output = new RecordOutput();
+        Core core = new Core(output);
+        RecordGate gate = new RecordGate(core, new TreeSet<>(), new HashSet<>(), sequence -> 0);
         return new CertifiedReplay(
-                new Core(output), output, 0, checkpoints, new CertifiedReplay.Limits(100, rowsHeld), written::add);
+                core, output, 0, gate, checkpoints, new CertifiedReplay.Limits(100, rowsHeld), written::add);
     }
 
     private static void run(CertifiedReplay replay) {

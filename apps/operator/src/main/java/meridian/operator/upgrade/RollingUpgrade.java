@@ -34,6 +34,7 @@ public final class RollingUpgrade {
     private static final int SPARES_ALONGSIDE = 2;
     /** A bad binary shows itself first where no order depends on it. A node goes with the last of its roles. */
     private static final List<NodeRole> ORDER = List.of(
+            NodeRole.HISTORY,
             NodeRole.RISK,
             NodeRole.MARKETDATA,
             NodeRole.DROPCOPY,
