@@ -85,6 +85,20 @@ class LedgerTest {
     }
 
     @Test
+    void candlesSumUpTheirTrades() throws SQLException {
+        write(VENUE, database("candles"), 0, HALF);
+
+        assertThat(select(database("candles"), "select instrument_id, time_nanos, open, high, low, close, volume, trades from candles order by 1, 2"))
+                .isNotEmpty()
+                .isEqualTo(select(database("candles"), """
+                        select distinct instrument_id, minute, first_value(price) over w, max(price) over w, min(price) over w,
+                            last_value(price) over w, sum(quantity) over w, count(*) over w
+                        from (select *, time_nanos - time_nanos % 60000000000 as minute from trades)
+                        window w as (partition by instrument_id, minute order by execution_id rows between unbounded preceding and unbounded following)
+                        order by 1, 2"""));
+    }
+
+    @Test
     void aDatabaseThatBeginsLateHasOpeningBalancesAndPositions() throws SQLException {
         Database database = database("late");
         Core core = write(VENUE, database, HALF, RECORDS);

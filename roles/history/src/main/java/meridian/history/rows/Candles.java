@@ -1,5 +1,7 @@
 package meridian.history.rows;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +11,10 @@ import java.util.concurrent.TimeUnit;
 public final class Candles {
     private static final long MINUTE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    /** @param sequence of its last trade */
+    /**
+     * @param sequence of its last trade
+     * @param turnover in quote atoms, with each trade rounded down
+     */
     public record Candle(
             long sequence,
             long minuteNanos,
@@ -18,9 +23,9 @@ public final class Candles {
             long high,
             long low,
             long close,
-            long volume,
+            long volume, BigDecimal turnover,
             long trades) {
-        Candle followedBy(Candle later) {
+        public Candle followedBy(Candle later) {
             return new Candle(
                     later.sequence,
                     minuteNanos,
@@ -29,7 +34,7 @@ public final class Candles {
                     Math.max(high, later.high),
                     Math.min(low, later.low),
                     later.close,
-                    volume + later.volume,
+                    volume + later.volume, turnover.add(later.turnover),
                     trades + later.trades);
         }
     }
@@ -42,11 +47,13 @@ public final class Candles {
         return timeNanos - Math.floorMod(timeNanos, MINUTE_NANOS);
     }
 
-    public void onTrade(long sequence, long timeNanos, int instrumentId, long price, long quantity) {
+    /** @param valueExponent the power of ten that turns a price times a quantity into quote atoms */
+    public void onTrade(long sequence, long timeNanos, int instrumentId, long price, long quantity, int valueExponent) {
+        BigDecimal value = BigDecimal.valueOf(price, -valueExponent).multiply(BigDecimal.valueOf(quantity)).setScale(0, RoundingMode.DOWN);
         long minuteNanos = minuteOf(timeNanos);
         candles.merge(
                 new Key(minuteNanos, instrumentId),
-                new Candle(sequence, minuteNanos, instrumentId, price, price, price, price, quantity, 1),
+                new Candle(sequence, minuteNanos, instrumentId, price, price, price, price, quantity, value, 1),
                 Candle::followedBy);
     }
 

@@ -23,7 +23,7 @@ final class TradeRows {
     private static final int MARGIN_ASSET = 1;
 
     /** @param baseAtoms in one unit of quantity; 0 for a perpetual */
-    private record Book(int baseAssetId, int quoteAssetId, long baseAtoms) {}
+    private record Book(int baseAssetId, int quoteAssetId, long baseAtoms, int valueExponent) {}
 
     private final Core core;
     private final Int2IntHashMap accountOfSession = new Int2IntHashMap(0);
@@ -94,7 +94,7 @@ final class TradeRows {
                     .add((fill.side() == Side.Buy ? fill.quantity() : -fill.quantity()) * book.baseAtoms());
         }
         if (fill.liquidity() == Liquidity.Maker) { // Each trade on a book has exactly one.
-            batch.candles().onTrade(fill.sequence(), fill.time(), fill.instrumentId(), fill.price(), fill.quantity());
+            batch.candles().onTrade(fill.sequence(), fill.time(), fill.instrumentId(), fill.price(), fill.quantity(), book.valueExponent());
         }
     }
 
@@ -150,7 +150,7 @@ final class TradeRows {
                             .pow(core.asset(listing.baseAssetId()).decimals() - listing.quantityDecimals())
                             .longValueExact()
                     : 0;
-            books[instrumentId] = new Book(listing.baseAssetId(), listing.quoteAssetId(), baseAtoms);
+            books[instrumentId] = new Book(listing.baseAssetId(), listing.quoteAssetId(), baseAtoms, listing.quoteDecimals() - listing.priceDecimals() - listing.quantityDecimals());
         }
         return books[instrumentId];
     }

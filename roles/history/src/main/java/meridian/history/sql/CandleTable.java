@@ -7,14 +7,15 @@ import meridian.history.rows.Candles;
 /** The one table whose rows change, since a minute spans many batches. */
 final class CandleTable {
     private static final String MERGE = """
-            insert into candles (sequence, time_nanos, instrument_id, open, high, low, close, volume, trades)
-            values (?, ?, ?, ?, ?, ?, ?, ?, ?)
+            insert into candles (sequence, time_nanos, instrument_id, open, high, low, close, volume, turnover, trades)
+            values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
             on conflict (instrument_id, time_nanos) do update set
                 sequence = excluded.sequence,
                 high = case when excluded.high > candles.high then excluded.high else candles.high end,
                 low = case when excluded.low < candles.low then excluded.low else candles.low end,
                 close = excluded.close,
                 volume = candles.volume + excluded.volume,
+                turnover = candles.turnover + excluded.turnover,
                 trades = candles.trades + excluded.trades""";
 
     private CandleTable() {}
@@ -28,7 +29,7 @@ final class CandleTable {
             candle.high(),
             candle.low(),
             candle.close(),
-            candle.volume(),
+            candle.volume(), candle.turnover(),
             candle.trades()
         }));
     }
@@ -44,8 +45,14 @@ final class CandleTable {
         }
         Candles candles = new Candles();
         sql.forEach(
-                "select sequence, time_nanos, instrument_id, price, quantity from fills where liquidity = 'Maker' and time_nanos >= ? order by execution_id",
-                row -> candles.onTrade(row.getLong(1), row.getLong(2), row.getInt(3), row.getLong(4), row.getLong(5)),
+                """
+                select t.sequence, t.time_nanos, t.instrument_id, t.price, t.quantity, a.decimals - i.price_decimals - i.quantity_decimals
+                from trades t
+                join instruments i on i.instrument_id = t.instrument_id
+                join assets a on a.asset_id = i.quote_asset_id
+                where t.time_nanos >= ?
+                order by t.execution_id""",
+                row -> candles.onTrade(row.getLong(1), row.getLong(2), row.getInt(3), row.getLong(4), row.getLong(5), row.getInt(6)),
                 firstMinute.get(0));
         sql.update("delete from candles where time_nanos >= ?", firstMinute.get(0));
         merge(sql, candles);

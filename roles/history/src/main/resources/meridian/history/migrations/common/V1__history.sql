@@ -76,6 +76,7 @@ create table fills (
     liquidity      text not null,
     primary key (account_id, time_nanos, execution_id)
 );
+create index fills_of_makers on fills (instrument_id, execution_id) where liquidity = 'Maker';
 
 create table transfers (
     sequence        bigint not null,
@@ -130,9 +131,14 @@ create table candles (
     low           bigint not null,
     close         bigint not null,
     volume        bigint not null,
+    turnover      numeric not null,
     trades        bigint not null,
     primary key (instrument_id, time_nanos)
 );
+
+create view trades as
+select sequence, time_nanos, instrument_id, execution_id, price, quantity, side as maker_side
+from fills where liquidity = 'Maker';
 
 create view movements as
 select sequence, time_nanos, kind, from_account_id, to_account_id, asset_id, amount,
