@@ -113,6 +113,7 @@ class PoisonedRecordTest {
                 awaitHaltAfter(0);
 
                 restart(cluster.config().replicas(), Distribution.current());
+                restart(cluster.config().nodes(NodeRole.HISTORY), Distribution.current());
 
                 assertThat(order).succeedsWithin(PATIENCE);
                 cluster.awaitReady(PATIENCE);

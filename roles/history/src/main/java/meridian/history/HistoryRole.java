@@ -3,6 +3,7 @@ package meridian.history;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -203,11 +204,10 @@ public final class HistoryRole implements Duty {
         } else {
             rejected.clear();
         }
-        boolean isExplained = cause instanceof HistoryException;
-        Optional<String> reason = Optional.of(isExplained ? cause.getMessage() : cause.toString());
+        Optional<String> reason = Optional.of(Objects.toString(cause.getMessage(), cause.toString()));
         if (!reason.equals(trouble)) {
             node.admin().event("history_interrupted", 0, reason.get());
-            if (!isExplained) {
+            if (!(cause instanceof HistoryException)) {
                 LOG.error("the replay has failed", cause);
             }
         }

@@ -88,7 +88,10 @@ class LedgerTest {
     void candlesSumUpTheirTrades() throws SQLException {
         write(VENUE, database("candles"), 0, HALF);
 
-        assertThat(select(database("candles"), "select instrument_id, time_nanos, open, high, low, close, volume, trades from candles order by 1, 2"))
+        assertThat(
+                        select(
+                                database("candles"),
+                                "select instrument_id, time_nanos, open, high, low, close, volume, trades from candles order by 1, 2"))
                 .isNotEmpty()
                 .isEqualTo(select(database("candles"), """
                         select distinct instrument_id, minute, first_value(price) over w, max(price) over w, min(price) over w,

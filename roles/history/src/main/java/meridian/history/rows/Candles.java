@@ -23,7 +23,8 @@ public final class Candles {
             long high,
             long low,
             long close,
-            long volume, BigDecimal turnover,
+            long volume,
+            BigDecimal turnover,
             long trades) {
         public Candle followedBy(Candle later) {
             return new Candle(
@@ -34,7 +35,8 @@ public final class Candles {
                     Math.max(high, later.high),
                     Math.min(low, later.low),
                     later.close,
-                    volume + later.volume, turnover.add(later.turnover),
+                    volume + later.volume,
+                    turnover.add(later.turnover),
                     trades + later.trades);
         }
     }
@@ -49,7 +51,9 @@ public final class Candles {
 
     /** @param valueExponent the power of ten that turns a price times a quantity into quote atoms */
     public void onTrade(long sequence, long timeNanos, int instrumentId, long price, long quantity, int valueExponent) {
-        BigDecimal value = BigDecimal.valueOf(price, -valueExponent).multiply(BigDecimal.valueOf(quantity)).setScale(0, RoundingMode.DOWN);
+        BigDecimal value = BigDecimal.valueOf(price, -valueExponent)
+                .multiply(BigDecimal.valueOf(quantity))
+                .setScale(0, RoundingMode.DOWN);
         long minuteNanos = minuteOf(timeNanos);
         candles.merge(
                 new Key(minuteNanos, instrumentId),

@@ -94,7 +94,14 @@ final class TradeRows {
                     .add((fill.side() == Side.Buy ? fill.quantity() : -fill.quantity()) * book.baseAtoms());
         }
         if (fill.liquidity() == Liquidity.Maker) { // Each trade on a book has exactly one.
-            batch.candles().onTrade(fill.sequence(), fill.time(), fill.instrumentId(), fill.price(), fill.quantity(), book.valueExponent());
+            batch.candles()
+                    .onTrade(
+                            fill.sequence(),
+                            fill.time(),
+                            fill.instrumentId(),
+                            fill.price(),
+                            fill.quantity(),
+                            book.valueExponent());
         }
     }
 
@@ -150,7 +157,11 @@ final class TradeRows {
                             .pow(core.asset(listing.baseAssetId()).decimals() - listing.quantityDecimals())
                             .longValueExact()
                     : 0;
-            books[instrumentId] = new Book(listing.baseAssetId(), listing.quoteAssetId(), baseAtoms, listing.quoteDecimals() - listing.priceDecimals() - listing.quantityDecimals());
+            books[instrumentId] = new Book(
+                    listing.baseAssetId(),
+                    listing.quoteAssetId(),
+                    baseAtoms,
+                    listing.quoteDecimals() - listing.priceDecimals() - listing.quantityDecimals());
         }
         return books[instrumentId];
     }

@@ -29,7 +29,8 @@ final class CandleTable {
             candle.high(),
             candle.low(),
             candle.close(),
-            candle.volume(), candle.turnover(),
+            candle.volume(),
+            candle.turnover(),
             candle.trades()
         }));
     }
@@ -52,7 +53,8 @@ final class CandleTable {
                 join assets a on a.asset_id = i.quote_asset_id
                 where t.time_nanos >= ?
                 order by t.execution_id""",
-                row -> candles.onTrade(row.getLong(1), row.getLong(2), row.getInt(3), row.getLong(4), row.getLong(5), row.getInt(6)),
+                row -> candles.onTrade(
+                        row.getLong(1), row.getLong(2), row.getInt(3), row.getLong(4), row.getLong(5), row.getInt(6)),
                 firstMinute.get(0));
         sql.update("delete from candles where time_nanos >= ?", firstMinute.get(0));
         merge(sql, candles);
