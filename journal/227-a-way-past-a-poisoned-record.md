@@ -31,6 +31,8 @@ A halted replica could simply have no core. But the records just before the pois
 
 At first no halted replica opened its roles, so front ends never heard why. A replica attests only once it has reached the head, and a halted one never does.
 
+The change to `Follower` also lost the call that tells front ends of a timeline's end. The outsider found traders locked out with `history_lost`. No other test had real replicas for that, and `NewTimelineTest` now has.
+
 ## Limits
 
 The reference model and the benchmark's checker know nothing of rejection, since they would have to read ahead. A loop that never ends, or a throw outside the core, is not a poisoned record.
