@@ -1,5 +1,7 @@
 package meridian.operator.warmup;
 
+import java.util.ArrayList;
+import java.util.List;
 import meridian.core.Core;
 import meridian.protocol.Credential;
 import meridian.protocol.RecordKind;
@@ -35,6 +37,11 @@ final class ScratchMarket {
     private static final int BOOKS_WITH_ONE_FEED = INSTRUMENTS / 2;
     private static final int UNREACHED_RATE = 1_000_000;
 
+    private static final int GAMBLERS = 32;
+    private static final long STAKE = 2 * LOT * MID;
+    /** Indexes swing by this many steps of 2% to either side, which is more than a margin. */
+    private static final int SWING_STEPS = 3;
+
     interface Sequence {
         void append(RecordKind kind, int writerId, Message payload);
     }
@@ -43,6 +50,7 @@ final class ScratchMarket {
     private final byte[] credential = Credential.of(password);
     private final Message message = new Message();
     private final long[] feedRequests = new long[FEEDS];
+    private final List<ScratchGambler> gamblers = new ArrayList<>();
     private long operatorRequests;
     private int rounds;
 
@@ -75,9 +83,17 @@ final class ScratchMarket {
         openSession(sequence, CLEARING_FIRM, SessionKind.Clearing, 0);
         for (int id = 1; id <= ACCOUNTS; id++) {
             openAccount(sequence, id);
+            fund(sequence, id);
         }
         for (int trader = 0; trader < TRADERS; trader++) {
             openSession(sequence, FIRST_TRADER + trader, SessionKind.Trader, 1 + trader % ACCOUNTS);
+        }
+        for (int each = 0; each < GAMBLERS; each++) {
+            int accountId = ACCOUNTS + 1 + each;
+            int sessionId = FIRST_FEED + FEEDS + each;
+            openAccount(sequence, accountId);
+            openSession(sequence, sessionId, SessionKind.Trader, accountId);
+            gamblers.add(new ScratchGambler(sessionId, accountId, 2 + 4 * each % INSTRUMENTS));
         }
         for (int feed = 0; feed < FEEDS; feed++) {
             moveIndexes(sequence, venueNanos);
@@ -88,7 +104,7 @@ final class ScratchMarket {
     void moveIndexes(Sequence sequence, long venueNanos) {
         int feed = rounds++ % FEEDS;
         for (int id = feed == 0 ? 1 : BOOKS_WITH_ONE_FEED + 1; id <= INSTRUMENTS; id++) {
-            long price = MID + TICK * (feedRequests[feed] % 7 - 3);
+            long price = index(id) + TICK * (feedRequests[feed] % 7 - 3);
             message.begin(new IndexPriceEncoder())
                     .instrumentId((short) id)
                     .price(price)
@@ -98,6 +114,22 @@ final class ScratchMarket {
         }
         message.begin(new RiskAliveEncoder()).seenTime(venueNanos);
         sequence.append(RecordKind.SERVICE, WITNESSES[0], message);
+    }
+
+    /** One perpetual in two swings, so that orders lapse and accounts fail as they do in a crash. */
+    private long index(int instrumentId) {
+        int steps = Math.abs((rounds + SWING_STEPS) % (4 * SWING_STEPS) - 2 * SWING_STEPS) - SWING_STEPS;
+        return instrumentId % 4 == 2 ? MID + steps * MID / 50 : MID;
+    }
+
+    void gamble(Sequence sequence, Core core) {
+        for (ScratchGambler gambler : gamblers) {
+            gambler.liquidate(sequence, core);
+            if (core.margin(gambler.accountId()).equity() < STAKE / 10) {
+                deposit(sequence, gambler.accountId(), 1, STAKE);
+            }
+            gambler.followTheTrend(sequence, core);
+        }
     }
 
     /** Some books have all the feeds, and some only the first, whose prices are judged by other code. */
@@ -133,7 +165,6 @@ final class ScratchMarket {
         operate(sequence);
     }
 
-    /** A few are poor, so that some orders lack funds or margin. */
     private void openAccount(Sequence sequence, int id) {
         message.begin(new OpenAccountEncoder())
                 .accountId(id)
@@ -141,15 +172,22 @@ final class ScratchMarket {
                 .maxOpenOrders(100_000)
                 .maxIcebergs(1_000);
         operate(sequence);
+    }
+
+    /** A few are poor, so that some orders lack funds or margin. */
+    private void fund(Sequence sequence, int id) {
         for (int asset = 1; asset <= ASSETS; asset++) {
-            long amount = id % 50 == 0 ? 50 * LOT * MID : 1L << 45;
-            message.begin(new DepositEncoder())
-                    .accountId(id)
-                    .assetId((short) asset)
-                    .amount(amount)
-                    .reference(operatorRequests);
-            operate(sequence);
+            deposit(sequence, id, asset, id % 50 == 0 ? 50 * LOT * MID : 1L << 45);
         }
+    }
+
+    private void deposit(Sequence sequence, int accountId, int assetId, long amount) {
+        message.begin(new DepositEncoder())
+                .accountId(accountId)
+                .assetId((short) assetId)
+                .amount(amount)
+                .reference(operatorRequests);
+        operate(sequence);
     }
 
     private void openSession(Sequence sequence, int id, SessionKind kind, int accountId) {
@@ -160,6 +198,7 @@ final class ScratchMarket {
                 .cancelOnDisconnect(accountId % 5 == 1 ? Flag.Yes : Flag.No)
                 .ordersPerSecond(id % 4 == 0 ? 0 : UNREACHED_RATE)
                 .burst(UNREACHED_RATE)
+                .firmBps((short) (accountId % 2 == 0 ? 0 : 5_000))
                 .putCredential(credential, 0, Credential.LENGTH);
         operate(sequence);
     }

@@ -74,7 +74,7 @@ final class ScratchTrader {
                     .timeInForce(TimeInForce.ImmediateOrCancel)
                     .price(0);
         }
-        if (oneIn(20)) {
+        if (oneIn(6)) {
             order.reduceOnly(Flag.Yes);
         }
     }

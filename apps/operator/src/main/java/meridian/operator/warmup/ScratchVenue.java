@@ -42,6 +42,8 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     private static final int MOST_PER_BLOCK = 700;
     private static final long IDLE_NANOS = 400_000;
     private static final long ONLY_TERM = 1;
+    /** They send a quarter of the requests, since an account with many orders is kept by other code. */
+    private static final int MAKERS = 3;
 
     private final Node node;
     private final ScratchMarket market;
@@ -95,12 +97,14 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
             append(RecordKind.TICK, 0, message.buffer(), 0, 0);
             if (open) {
                 market.moveIndexes(this, venueNanos);
+                market.gamble(this, core);
             }
         }
         long due = open ? Math.min(MOST_PER_BLOCK, (nowNanos - tradedNanos) / NANOS_PER_REQUEST) : 0;
         tradedNanos = nowNanos;
         for (int request = 0; request < due; request++) {
-            trade(random.nextInt(ScratchClients.SESSIONS, ScratchMarket.TRADERS));
+            int first = random.nextInt(4) == 0 ? ScratchMarket.TRADERS - MAKERS : ScratchClients.SESSIONS;
+            trade(random.nextInt(first, ScratchMarket.TRADERS));
         }
         if (block.count() > 0) {
             commit();

@@ -17,6 +17,8 @@ import meridian.platform.NodeRole;
 import meridian.protocol.Credential;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.MassCancelledDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
@@ -56,11 +58,20 @@ class WarmUpTest {
     void theTrafficReachesEveryCommonOutcome() {
         Map<Integer, Integer> responses = new HashMap<>();
         Set<RejectReason> rejections = new HashSet<>();
+        Set<Enum<?>> reached = new HashSet<>();
         Core core = new Core((channel, key, number, message, offset, length) -> {
             int templateId = Envelope.templateId(message, offset);
             responses.merge(templateId, 1, Integer::sum);
             if (templateId == RejectedDecoder.TEMPLATE_ID) {
                 rejections.add(new RejectedDecoder()
+                        .wrapAndApplyHeader(message, offset, new MessageHeaderDecoder())
+                        .reason());
+            } else if (templateId == OrderFilledDecoder.TEMPLATE_ID) {
+                reached.add(new OrderFilledDecoder()
+                        .wrapAndApplyHeader(message, offset, new MessageHeaderDecoder())
+                        .liquidity());
+            } else if (templateId == OrderCancelledDecoder.TEMPLATE_ID) {
+                reached.add(new OrderCancelledDecoder()
                         .wrapAndApplyHeader(message, offset, new MessageHeaderDecoder())
                         .reason());
             }
@@ -82,8 +93,19 @@ class WarmUpTest {
                 }
                 sequence.append(RecordKind.REQUEST, id, request);
             }
+            if (id % 25 == 0) {
+                market.moveIndexes(sequence, 2);
+                market.gamble(sequence, core);
+            }
         }
 
+        assertThat(reached)
+                .as("what a crash brings")
+                .contains(
+                        Liquidity.Liquidation,
+                        Liquidity.Deleveraging,
+                        CancelReason.Liquidation,
+                        CancelReason.MarkMoved);
         assertThat(responses.get(RejectedDecoder.TEMPLATE_ID)).isLessThan(20_000);
         assertThat(List.of(
                         OrderFilledDecoder.TEMPLATE_ID,
