@@ -72,7 +72,7 @@ final class Margins {
         switch (Bytes.template(message)) {
             case Bytes.UPDATE -> accounts.forEach((id, account) -> watch(id, account, Bytes.i64(message, 8)));
             case Bytes.ACCEPTED -> judgeOrder(event, true);
-            case Bytes.REJECTED -> { if (Bytes.u8(message, 24) == INSUFFICIENT_MARGIN) judgeOrder(event, false); }
+            case Bytes.REJECTED -> { if (List.of(INSUFFICIENT_MARGIN, Gates.NO_PRICE_QUORUM, Gates.NO_RISK_REPLICA).contains(Bytes.u8(message, 24))) judgeOrder(event, false); }
             case Bytes.LIQUIDATED -> { if (Bytes.i64(message, 26) != 0) judgeLiquidation(event); }
             case Bytes.CANCELLED -> { if (Bytes.u8(message, 40) == FOR_A_LIQUIDATION) judgeLiquidation(event); }
             default -> { }
@@ -103,6 +103,10 @@ final class Margins {
         Order order = order(Bytes.i16(request, 16), Bytes.u8(request, 18), Bytes.i64(request, 23), Bytes.i64(request, 31), Bytes.i64(request, 31));
         long[] open = of(id).open[place(order.book)];
         long size = position(id, order.book)[0], opposite = Math.max(0, order.side == BUY ? -size : size), counted = open[order.side] + order.open <= opposite ? 0 : order.open;
+        if (accepted || Bytes.u8(event.message, 24) != INSUFFICIENT_MARGIN) {
+            checker.gates.judge(order.book, counted == 0, event.message);
+            if (!accepted) return;
+        }
         open[order.side] += counted;
         boolean covered = equity(id) - order.hold() >= required(id, true);
         open[order.side] -= counted;

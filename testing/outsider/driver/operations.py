@@ -428,3 +428,22 @@ def index_falls_as_a_machine_dies(trial, cluster, network):
 @act("fall")
 def index_falls_as_the_leader_pauses(trial, cluster, network):
     fall(trial, lambda: cluster.pause([cluster.leader(), cluster.nodes["risk-b"]]))
+
+
+@act("safeguards")
+def all_clocks_step_back(trial, cluster, network):
+    """Venue time must go on at nearly its pace."""
+    for offset in -8, 0:
+        for node in cluster("sequencer"):
+            node.post(f"fault/clock?offset_s={offset}")
+        trial.hold(5)
+
+
+@act("safeguards")
+def snapshots_around_a_new_timeline(trial, cluster, network):
+    """One witness loads the state from just before it, and another from just after."""
+    command(trial, "snapshot")
+    with trial.outage():
+        cluster.kill(cluster("sequencer", "matching-a"))
+    command(trial, "snapshot")
+    cluster.kill(cluster("matching-b"))

@@ -52,3 +52,25 @@ def wrong_feed_is_heard_alone(trial, cluster, network):
         trial.tell("sound-feeds on")
         trial.hold(2)
     trial.tell("feed any")
+
+
+@act("safeguards")
+def sound_feeds_fall_silent(trial, cluster, network):
+    with trial.window("deaf"):
+        trial.tell("sound-feeds off")
+        trial.hold(9)
+        trial.tell("sound-feeds on")
+        trial.hold(2)
+
+
+@act("safeguards")
+def index_falls_without_a_risk_replica(trial, cluster, network):
+    """After 6 s no position may open, and the core must liquidate by itself."""
+    with trial.window("unserved"):
+        with trial.window("deaf"):
+            cluster.kill(cluster("risk"))
+            trial.hold(7)
+        with trial.window("riskless"):
+            trial.tell("fall")
+            trial.hold(10)
+        trial.recover(cluster.mend())
