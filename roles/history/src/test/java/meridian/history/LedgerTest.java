@@ -135,8 +135,9 @@ class LedgerTest {
             assertThat(writer.append(opening)).isTrue();
             assertThat(writer.append(second)).isFalse();
             assertThatThrownBy(() -> foreign.append(first)).hasMessageContaining("history of cluster 0000000000000007");
-            assertThat(writer.append(first) && writer.append(first) && writer.append(second))
-                    .isTrue();
+            assertThat(writer.append(first)).isTrue();
+            assertThat(writer.append(first)).as("the last batch again").isTrue();
+            assertThat(writer.append(second)).isTrue();
             assertThat(writer.append(first)).isFalse();
         }
         assertThat(differences(database("one"), core)).isEmpty();

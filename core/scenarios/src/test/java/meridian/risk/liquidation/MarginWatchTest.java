@@ -48,7 +48,7 @@ class MarginWatchTest implements Proposer {
     @MethodSource("seeds")
     void eachPassFindsExactlyThoseThatAreUnhealthy(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        history = new SequenceGenerator(seed, seed % 2 == 0, core::onRecord);
+        history = new SequenceGenerator(seed, seed % 2 == 0, core);
         int everFound = 0;
         while (core.sequence() < RECORDS) {
             history.generateUpTo(core.sequence() + 1 + random.nextInt(4));
@@ -70,7 +70,7 @@ class MarginWatchTest implements Proposer {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyHolderIsRankedByItsExactScore(int seed) {
-        history = new SequenceGenerator(seed, false, core::onRecord);
+        history = new SequenceGenerator(seed, false, core);
         while (core.sequence() < RECORDS / 4) {
             history.generateUpTo(core.sequence() + 100);
             makeAPass();

@@ -18,6 +18,7 @@ public enum Table {
     LIQUIDATIONS("account_id, instrument_id, quantity, penalty, insurance_paid"),
     FUNDINGS("instrument_id, index_price, funding_index, change");
 
+    @SuppressWarnings("ImmutableEnumChecker") // It comes from List.of.
     private final List<String> columns;
 
     Table(String columns) {
