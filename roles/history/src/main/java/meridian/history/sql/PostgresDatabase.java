@@ -1,5 +1,6 @@
 package meridian.history.sql;
 
+import java.util.stream.IntStream;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -57,15 +58,26 @@ final class PostgresDatabase implements Database {
                 .copyIn("copy " + table.label() + " (" + String.join(", ", table.columns())
                         + ") from stdin (format csv)");
         StringBuilder piece = new StringBuilder();
-        for (int row = 0; row < rows.count(); row++) {
-            appendLine(piece, rows, row);
-            if (piece.length() >= PIECE_CHARS || row == rows.count() - 1) {
+        int[] order = byAccount(table, rows);
+        for (int place = 0; place < order.length; place++) {
+            appendLine(piece, rows, order[place]);
+            if (piece.length() >= PIECE_CHARS || place == order.length - 1) {
                 byte[] bytes = piece.toString().getBytes(StandardCharsets.UTF_8);
                 copy.writeToCopy(bytes, 0, bytes.length);
                 piece.setLength(0);
             }
         }
         copy.endCopy();
+    }
+
+    /** The server spends most of its time in the indexes, which begin with the account, and is quicker going through them in order. */
+    private static int[] byAccount(Table table, Rows rows) {
+        int column = table.columns().indexOf("account_id");
+        return IntStream.range(0, rows.count())
+                .mapToLong(row -> column < 0 ? row : (rows.number(row, column) << Integer.SIZE) + row)
+                .sorted()
+                .mapToInt(key -> (int) key)
+                .toArray();
     }
 
     private static void appendLine(StringBuilder csv, Rows rows, int row) {
