@@ -32,6 +32,7 @@
     <module>frontend/feeds</module>
     <module>frontend/queries</module>
     <module>frontend/clearing</module>
+    <module>frontend/web</module>
     <module>clients/java</module>
     <module>apps/migration</module>
     <module>apps/operator</module>

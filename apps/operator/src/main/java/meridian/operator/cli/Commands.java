@@ -24,6 +24,7 @@ import meridian.operator.cli.nodes.SequencerCommands;
 import meridian.operator.cli.nodes.StatusCommand;
 import meridian.operator.cli.nodes.UpCommand;
 import meridian.operator.cli.nodes.UpgradeCommands;
+import meridian.operator.cli.nodes.WebCommand;
 import meridian.operator.cli.nodes.WitnessCommand;
 import meridian.operator.cli.trading.AccountCommand;
 import meridian.operator.cli.trading.BookCommand;
@@ -104,6 +105,7 @@ public final class Commands {
                     "Run the cluster",
                     List.of(
                             NodeCommand.class,
+                            WebCommand.class,
                             CredentialCommand.class,
                             FoundCommand.class,
                             KeysCommand.class,

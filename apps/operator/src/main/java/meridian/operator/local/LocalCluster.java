@@ -39,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final String INDEX_FEED = "index-feed";
     private static final String SIMULATE = "simulate";
+    private static final String WEB = "web";
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Path directory;
@@ -89,7 +90,7 @@ public final class LocalCluster implements AutoCloseable {
                     new LocalProcess(
                             directory, node.name(), List.of("node", node.name(), "--cluster", file), JvmKind.of(node)));
         }
-        for (String command : List.of(INDEX_FEED, SIMULATE)) {
+        for (String command : List.of(INDEX_FEED, SIMULATE, WEB)) {
             processes.put(
                     command, new LocalProcess(directory, command, List.of(command, "--cluster", file), JvmKind.TOOL));
         }
@@ -135,6 +136,10 @@ public final class LocalCluster implements AutoCloseable {
     /** The example venue's simulated traders. */
     public LocalProcess traders() {
         return processes.get(SIMULATE);
+    }
+
+    public LocalProcess web() {
+        return processes.get(WEB);
     }
 
     /** The first start of a new cluster: every node but those left off. Follow it with {@link #awaitReady}. */
@@ -194,6 +199,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Stops every process: those that serve clients first, the sequencers last. */
     public void stop() {
+        web().stop();
         traders().stop();
         indexFeed().stop();
         stopTogether(config().frontEnds());

@@ -22,6 +22,11 @@ public interface Database {
     /** For a command. It sees one moment of the history, however long it takes. */
     Sql connectToRead() throws SQLException;
 
+    /** The same for a server, which gives up on a question after a few seconds. */
+    default Sql connectToServe() throws SQLException {
+        return connectToRead();
+    }
+
     /** For a command that deletes or moves rows. */
     Sql connectToMaintain() throws SQLException;
 

@@ -1,9 +1,9 @@
 package meridian.history.sql;
 
-import java.util.stream.IntStream;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.stream.IntStream;
 import meridian.history.rows.Rows;
 import meridian.history.rows.Table;
 import meridian.platform.config.DatabaseFile;
@@ -13,6 +13,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 final class PostgresDatabase implements Database {
     private static final int PATIENCE_SECONDS = 60;
+    private static final int SERVING_SECONDS = 5;
 
     /** The server works on one piece while the next is written. */
     private static final int PIECE_CHARS = 64 << 10;
@@ -39,7 +40,19 @@ final class PostgresDatabase implements Database {
 
     @Override
     public Sql connectToRead() throws SQLException {
-        Connection connection = source().getConnection();
+        return reading(source());
+    }
+
+    @Override
+    public Sql connectToServe() throws SQLException {
+        PGSimpleDataSource source = source();
+        source.setSocketTimeout(2 * SERVING_SECONDS);
+        source.setOptions("-c statement_timeout=" + SERVING_SECONDS + "s");
+        return reading(source);
+    }
+
+    private static Sql reading(PGSimpleDataSource source) throws SQLException {
+        Connection connection = source.getConnection();
         connection.setReadOnly(true);
         connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
         return new Sql(connection);

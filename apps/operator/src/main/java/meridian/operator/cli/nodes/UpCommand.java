@@ -2,6 +2,7 @@ package meridian.operator.cli.nodes;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ public final class UpCommand extends ClusterCommand {
 
     private static final int USUAL_PORTS = 256;
     private static final Duration FEEDS_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration WEB_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
     // Spread lets each role fail or restart alone; no gain in speed was found. It is off because it runs 13 copies of
@@ -115,6 +117,7 @@ public final class UpCommand extends ClusterCommand {
         }
         try (LocalCluster cluster = Files.exists(target.file()) ? resume() : create()) {
             if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()) {
+                keepWebRunning(cluster);
                 keepFeedsRunning(cluster);
                 if (traders) {
                     keepRunning(cluster.traders());
@@ -147,9 +150,43 @@ public final class UpCommand extends ClusterCommand {
         }
     }
 
-    private static void keepRunning(LocalProcess simulator) {
-        if (!simulator.isAlive()) {
-            simulator.start(new Launch(Distribution.current(), Jvm.options("up"), false, true), List.of());
+    private static void keepWebRunning(LocalCluster cluster) throws IOException {
+        if (!cluster.web().isAlive()
+                && !cluster.config().nodes(NodeRole.HISTORY).isEmpty()) {
+            Files.deleteIfExists(webAddressFile(cluster));
+            boolean isUsual = cluster.config().nodes().get(0).port() == USUAL_BASE_PORT
+                    && FreePorts.areFree(WebCommand.USUAL_PORT, 1);
+            keepRunning(
+                    cluster.web(),
+                    "--session=" + ExampleVenue.MARKET_MAKER,
+                    "--port=" + (isUsual ? WebCommand.USUAL_PORT : 0),
+                    "--address-file=" + webAddressFile(cluster));
+        }
+    }
+
+    private static Path webAddressFile(LocalCluster cluster) {
+        return cluster.directory().resolve("run").resolve("web.address");
+    }
+
+    /** The cluster is up even without it. */
+    private static String awaitWebAddress(LocalCluster cluster) {
+        try {
+            Await.until(
+                    "the web server",
+                    WEB_TIMEOUT,
+                    () -> Await.unless(
+                            webAddressFile(cluster).toFile().length() > 0
+                                    || !cluster.web().isAlive(),
+                            "it is starting"));
+            return Files.readString(webAddressFile(cluster));
+        } catch (OperatorException | IOException e) {
+            return "not ready; see " + cluster.web().log();
+        }
+    }
+
+    private static void keepRunning(LocalProcess program, String... arguments) {
+        if (!program.isAlive()) {
+            program.start(new Launch(Distribution.current(), Jvm.options("up"), false, true), List.of(arguments));
         }
     }
 
@@ -213,6 +250,9 @@ public final class UpCommand extends ClusterCommand {
                     .map(address -> address.getHostString() + ":" + address.getPort())
                     .collect(Collectors.joining(" "));
             out().printf("  %-11s %s%n", role.label(), addresses);
+        }
+        if (cluster.web().launch().isPresent()) {
+            out().printf("  %-11s %s%n", "web", awaitWebAddress(cluster));
         }
         out().printf("  %-11s %s%n", "passwords", cluster.passwords().file());
         if (cluster.passwords().find(ExampleVenue.ALICE).isPresent()) {

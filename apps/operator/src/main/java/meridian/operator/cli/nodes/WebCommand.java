@@ -1,0 +1,116 @@
+package meridian.operator.cli.nodes;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import meridian.frontend.web.Web;
+import meridian.frontend.web.WebSettings;
+import meridian.history.sql.Database;
+import meridian.operator.OperatorException;
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.venue.Passwords;
+import meridian.platform.Keys;
+import meridian.platform.NodeRole;
+import meridian.platform.config.DatabaseFile;
+import meridian.platform.net.ClusterTls;
+import meridian.platform.net.NettyNetwork;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "web",
+        description = "Serve public market data over REST and WebSocket, for ccxt. 'up' runs this for you.")
+public final class WebCommand extends ClusterCommand {
+    static final int USUAL_PORT = 7700;
+
+    @Option(
+            names = {"-s", "--session"},
+            paramLabel = "ID",
+            required = true,
+            description = "It logs in as this one, which should be of an empty account.")
+    private int sessionId;
+
+    @Option(names = "--host", paramLabel = "HOST", description = "Where to listen. Default: ${DEFAULT-VALUE}.")
+    private String host = "127.0.0.1";
+
+    @Option(names = "--port", paramLabel = "PORT", description = "0 finds a free one. Default: ${DEFAULT-VALUE}.")
+    private int port = USUAL_PORT;
+
+    @Option(
+            names = "--certificate",
+            paramLabel = "FILE",
+            description = "In PEM, for HTTPS. It is needed beyond loopback.")
+    private Path certificate;
+
+    @Option(names = "--key", paramLabel = "FILE", description = "The certificate's, in PEM.")
+    private Path key;
+
+    @Option(
+            names = "--requests-per-second",
+            paramLabel = "N",
+            description = "For each address. Default: ${DEFAULT-VALUE}.")
+    private int requestsPerSecond = 120;
+
+    @Option(names = "--connections", paramLabel = "N", description = "For each address. Default: ${DEFAULT-VALUE}.")
+    private int connections = 100;
+
+    // For 'up'. It is written once every book is served.
+    @Option(names = "--address-file", hidden = true)
+    private Path addressFile;
+
+    @Override
+    public Integer call() throws IOException {
+        try (Web web = new Web(settings())) {
+            String address = (certificate == null ? "http://" : "https://") + host + ":" + web.start();
+            out().println("Serving " + address);
+            while (addressFile != null && !web.isReady() && !web.failure().isDone()) {
+                Await.pause(Duration.ofMillis(50));
+            }
+            if (addressFile != null) {
+                Files.writeString(addressFile, address);
+            }
+            web.failure().join();
+            return 0;
+        } catch (CompletionException e) {
+            throw new OperatorException(
+                    "the web server on " + host + ":" + port + " cannot go on: "
+                            + e.getCause().getMessage(),
+                    e);
+        }
+    }
+
+    private WebSettings settings() {
+        InetSocketAddress address = new InetSocketAddress(host, port);
+        if (address.isUnresolved()) {
+            throw new OperatorException(host + " does not resolve");
+        }
+        if ((certificate == null) != (key == null)
+                || (certificate == null && !address.getAddress().isLoopbackAddress())) {
+            throw new OperatorException("give both --certificate and --key; only on loopback can it do without them");
+        }
+        if (requestsPerSecond < 1 || connections < 1) {
+            throw new OperatorException("--requests-per-second and --connections must be at least 1");
+        }
+        Cluster cluster = target.cluster();
+        var login = new WebSettings.Login(
+                () -> new NettyNetwork(ClusterTls.forClient(cluster.config())),
+                cluster.addresses(NodeRole.FEEDS),
+                cluster.addresses(NodeRole.QUERIES),
+                sessionId,
+                Passwords.beside(target.file()).of(sessionId));
+        return new WebSettings(
+                address,
+                Optional.ofNullable(certificate).map(file -> new Keys.Identity(file, key)),
+                login,
+                Database.of(DatabaseFile.read(DatabaseFile.beside(target.file()))),
+                cluster.config().id(),
+                requestsPerSecond,
+                connections);
+    }
+}

@@ -1,0 +1,136 @@
+package meridian.frontend.web;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static meridian.frontend.web.Documents.millis;
+
+import io.vertx.core.json.JsonObject;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import meridian.history.rows.Candles;
+
+/** The result of each REST request. */
+record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAccess history) {
+    private static final int MOST_ENTRIES = 1_000;
+    private static final int USUAL_ENTRIES = 200;
+
+    /** @param blocks whether it asks the database */
+    record Endpoint(boolean blocks, Function<Query, JsonObject> answer) {}
+
+    Endpoint at(String path) {
+        return switch (path) {
+            case "/v5/market/time" -> new Endpoint(false, query -> time());
+            case "/v5/market/instruments-info" -> new Endpoint(false, this::instruments);
+            case "/v5/market/tickers" -> new Endpoint(false, this::tickers);
+            case "/v5/market/orderbook" -> new Endpoint(false, this::book);
+            case "/v5/market/recent-trade" -> new Endpoint(true, this::trades);
+            case "/v5/market/kline" -> new Endpoint(true, this::candles);
+            case "/v5/market/funding/history" -> new Endpoint(true, this::fundings);
+            default -> throw Refusal.unknownPath();
+        };
+    }
+
+    private JsonObject time() {
+        long nanos = markets.venueNanos();
+        return JsonObject.of(
+                "timeSecond", Long.toString(TimeUnit.NANOSECONDS.toSeconds(nanos)), "timeNano", Long.toString(nanos));
+    }
+
+    private JsonObject instruments(Query query) {
+        return list(
+                        query,
+                        chosen(query)
+                                .filter(market -> !query.has("status")
+                                        || query.text("status").equals(Documents.status(market)))
+                                .map(Documents::instrument))
+                .put("nextPageCursor", "");
+    }
+
+    private JsonObject tickers(Query query) {
+        return list(query, chosen(query).map(market -> tickers.of(market, books.of(market))));
+    }
+
+    private JsonObject book(Query query) {
+        Market market = market(query);
+        LiveBook.View view = books.of(market).view(query.limit(25, MOST_ENTRIES));
+        return Documents.book(market, view, view.bids(), view.asks())
+                .put("ts", millis(markets.venueNanos()))
+                .put("cts", millis(view.timeNanos()));
+    }
+
+    private JsonObject trades(Query query) {
+        Market market = market(query);
+        int limit = query.limit(USUAL_ENTRIES, MOST_ENTRIES);
+        return list(
+                query,
+                history.ask(market, Long.MAX_VALUE, past -> past.lastTrades(limit)).stream()
+                        .map(trade -> JsonObject.of(
+                                        "execId", Long.toString(trade.executionId()), "symbol", market.symbol())
+                                .put("price", market.price(trade.price()))
+                                .put("size", market.quantity(trade.quantity()))
+                                .put("side", Documents.takerSide(trade))
+                                .put("time", Long.toString(millis(trade.timeNanos())))));
+    }
+
+    /** The newest periods of the range, or the oldest if it has only a start. */
+    private JsonObject candles(Query query) {
+        Market market = market(query);
+        Interval interval = Interval.named(query.text("interval"));
+        int limit = query.limit(USUAL_ENTRIES, MOST_ENTRIES);
+        long start = interval.start(query.millis("start", 0), 0);
+        long end = Math.min(
+                millis(markets.venueNanos()),
+                query.millis("end", query.has("start") ? interval.start(start, limit - 1) : Long.MAX_VALUE));
+        long fromNanos = MILLISECONDS.toNanos(Math.max(start, interval.start(end, 1 - limit)));
+        long beforeNanos = MILLISECONDS.toNanos(interval.start(end, 1));
+        var periods = history.ask(
+                market,
+                beforeNanos,
+                past -> past.candles(fromNanos, beforeNanos, minute -> interval.start(millis(minute), 0)));
+        return list(
+                        query,
+                        periods.descendingMap().entrySet().stream()
+                                .map(period -> candle(market, period.getKey(), period.getValue())))
+                .put("symbol", market.symbol());
+    }
+
+    private static List<String> candle(Market market, long startMillis, Candles.Candle candle) {
+        return List.of(
+                Long.toString(startMillis),
+                market.price(candle.open()),
+                market.price(candle.high()),
+                market.price(candle.low()),
+                market.price(candle.close()),
+                market.quantity(candle.volume()),
+                market.money(candle.turnover()));
+    }
+
+    private JsonObject fundings(Query query) {
+        Market market = market(query);
+        int limit = query.limit(USUAL_ENTRIES, USUAL_ENTRIES);
+        long fromNanos = MILLISECONDS.toNanos(query.millis("startTime", 0));
+        long beforeNanos = MILLISECONDS.toNanos(query.millis("endTime", millis(markets.venueNanos())) + 1);
+        return list(
+                query,
+                history.ask(market, beforeNanos, past -> past.fundings(fromNanos, beforeNanos, limit)).stream()
+                        .map(funding -> JsonObject.of(
+                                        "symbol",
+                                        market.symbol(),
+                                        "fundingRate",
+                                        funding.rate().toPlainString())
+                                .put("fundingRateTimestamp", Long.toString(millis(funding.timeNanos())))));
+    }
+
+    private Market market(Query query) {
+        return markets.find(query.category(), query.text("symbol"));
+    }
+
+    private Stream<Market> chosen(Query query) {
+        return query.has("symbol") ? Stream.of(market(query)) : markets.of(query.category());
+    }
+
+    private static JsonObject list(Query query, Stream<?> entries) {
+        return JsonObject.of("category", query.category(), "list", entries.toList());
+    }
+}

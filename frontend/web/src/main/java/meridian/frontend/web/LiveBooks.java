@@ -1,0 +1,118 @@
+package meridian.frontend.web;
+
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import meridian.client.marketdata.MarketDataClient;
+import meridian.client.marketdata.MarketDataListener;
+import meridian.platform.Clock;
+import meridian.platform.net.ClientNetwork;
+import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.RefusalReason;
+import org.agrona.DirectBuffer;
+
+/** Follows every book's market data, on a thread of its own. */
+final class LiveBooks implements Runnable, MarketDataListener {
+    /** A move to another front end loses nothing, and takes less than this. */
+    private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final WebSettings.Login login;
+    private final Markets markets;
+    private final Map<Integer, LiveBook> books = new ConcurrentHashMap<>();
+    private boolean isServed;
+    private volatile long servedNanos = System.nanoTime() - OUTAGE_NANOS;
+    private String failure;
+    private long nextReviewNanos = System.nanoTime();
+
+    LiveBooks(WebSettings.Login login, Markets markets) {
+        this.login = login;
+        this.markets = markets;
+    }
+
+    @Override
+    public void run() {
+        try (ClientNetwork network = login.networks().get();
+                MarketDataClient feed = new MarketDataClient(
+                        network, Clock.SYSTEM, login.feeds(), login.sessionId(), login.password(), this)) {
+            while (failure == null && !Thread.currentThread().isInterrupted()) {
+                if (isServed) {
+                    servedNanos = System.nanoTime();
+                }
+                subscribeToNewBooks(feed);
+                feed.doWork(System.nanoTime());
+                network.poll(feed.idleNanos());
+            }
+        }
+        if (failure != null) {
+            throw new IllegalArgumentException(login + " is refused: " + failure);
+        }
+    }
+
+    /** Null unless it is whole and up to date. */
+    LiveBook find(int instrumentId) {
+        LiveBook book = books.get(instrumentId);
+        return book != null && book.isComplete() && System.nanoTime() - servedNanos < OUTAGE_NANOS ? book : null;
+    }
+
+    LiveBook of(Market market) {
+        return Optional.ofNullable(find(market.id()))
+                .orElseThrow(() -> Refusal.unavailable("market data is interrupted just now"));
+    }
+
+    Collection<LiveBook> all() {
+        return books.values();
+    }
+
+    @Override
+    public void onMessage(int instrumentId, DirectBuffer message, int offset, int length) {
+        books.get(instrumentId).apply(message, offset, length);
+    }
+
+    @Override
+    public void onRefused(int instrumentId, RefusalReason reason, long oldestNumber) {
+        books.remove(instrumentId);
+    }
+
+    @Override
+    public void onConnected(InetSocketAddress frontEnd) {
+        isServed = true;
+    }
+
+    @Override
+    public void onAvailable(InetSocketAddress frontEnd) {
+        isServed = true;
+    }
+
+    @Override
+    public void onUnavailable(InetSocketAddress frontEnd, String reason) {
+        isServed = false;
+    }
+
+    @Override
+    public void onDisconnected(InetSocketAddress frontEnd, String reason) {
+        isServed = false;
+    }
+
+    @Override
+    public void onFailed(String reason) {
+        failure = reason;
+    }
+
+    private void subscribeToNewBooks(MarketDataClient feed) {
+        if (System.nanoTime() - nextReviewNanos < 0) {
+            return;
+        }
+        nextReviewNanos = System.nanoTime() + REVIEW_NANOS;
+        for (Market market : markets.lastKnown()) {
+            if (!books.containsKey(market.id())) {
+                books.put(market.id(), new LiveBook());
+                feed.subscribe(market.id(), BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package meridian.frontend.web;
+
+import java.math.BigDecimal;
+import meridian.client.Decimals;
+import meridian.client.query.ReferenceData;
+import meridian.protocol.sbe.InstrumentKind;
+
+/** A book as it was last described, and how its integers are written. */
+record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.Asset quote) {
+    static Market of(ReferenceData.Instrument listing, ReferenceData reference) {
+        String baseCoin = listing.kind() == InstrumentKind.Spot
+                ? reference.asset(listing.baseAssetId()).orElseThrow().symbol()
+                : listing.symbol().replaceFirst("-PERP$", "");
+        return new Market(
+                listing, baseCoin, reference.asset(listing.quoteAssetId()).orElseThrow());
+    }
+
+    int id() {
+        return listing.id();
+    }
+
+    /** A full stop would split a topic. */
+    String symbol() {
+        return listing.symbol().replace('.', '_');
+    }
+
+    boolean isSpot() {
+        return listing.kind() == InstrumentKind.Spot;
+    }
+
+    String category() {
+        return isSpot() ? "spot" : "linear";
+    }
+
+    String price(long units) {
+        return Decimals.format(units, listing.priceDecimals());
+    }
+
+    String quantity(long units) {
+        return Decimals.format(units, listing.quantityDecimals());
+    }
+
+    String money(long atoms) {
+        return Decimals.format(atoms, quote.decimals());
+    }
+
+    String money(BigDecimal atoms) {
+        return atoms.movePointLeft(quote.decimals()).toPlainString();
+    }
+}

@@ -1,0 +1,94 @@
+package meridian.frontend.web;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import meridian.client.query.QueryClient;
+import meridian.client.query.QueryException;
+import meridian.client.query.ReferenceData;
+import meridian.platform.Clock;
+import meridian.platform.net.ClientNetwork;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What is listed, which its own thread asks for every second. Any thread may read it. */
+final class Markets implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(Markets.class);
+    private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final WebSettings.Login login;
+    private volatile Map<String, Market> bySymbol = Map.of();
+    private volatile long refreshedNanos = System.nanoTime() - STALE_NANOS;
+    private volatile long venueMinusLocalNanos;
+
+    Markets(WebSettings.Login login) {
+        this.login = login;
+    }
+
+    @Override
+    public void run() {
+        try (ClientNetwork network = login.networks().get();
+                QueryClient venue =
+                        new QueryClient(network, Clock.SYSTEM, login.queries(), login.sessionId(), login.password())) {
+            for (long dueNanos = System.nanoTime();
+                    !Thread.currentThread().isInterrupted();
+                    network.poll(venue.idleNanos())) {
+                if (System.nanoTime() - dueNanos >= 0) {
+                    refresh(venue.reference());
+                    dueNanos = refreshedNanos + REFRESH_NANOS;
+                }
+                venue.doWork(System.nanoTime());
+            }
+        } catch (QueryException e) {
+            LOG.warn("the listings cannot be had: {}", e.getMessage());
+        }
+    }
+
+    /** However old. */
+    Collection<Market> lastKnown() {
+        return bySymbol.values();
+    }
+
+    Stream<Market> of(String category) {
+        requireCurrent();
+        return lastKnown().stream().filter(market -> market.category().equals(category));
+    }
+
+    Market find(String category, String symbol) {
+        requireCurrent();
+        Market market = bySymbol.get(symbol.toUpperCase(Locale.ROOT));
+        if (market == null || !market.category().equals(category)) {
+            throw Refusal.badParameter("there is no such symbol in the category " + category);
+        }
+        return market;
+    }
+
+    long venueNanos() {
+        requireCurrent();
+        return System.nanoTime() + venueMinusLocalNanos;
+    }
+
+    boolean isCurrent() {
+        return System.nanoTime() - refreshedNanos < STALE_NANOS;
+    }
+
+    private void requireCurrent() {
+        if (!isCurrent()) {
+            throw Refusal.unavailable("the venue does not answer just now");
+        }
+    }
+
+    private void refresh(ReferenceData reference) {
+        Map<String, Market> markets = new LinkedHashMap<>();
+        reference.instruments().stream()
+                .map(listing -> Market.of(listing, reference))
+                .forEach(market -> markets.put(market.symbol(), market));
+        bySymbol = markets;
+        venueMinusLocalNanos = reference.timeNanos() - System.nanoTime();
+        refreshedNanos = System.nanoTime();
+    }
+}

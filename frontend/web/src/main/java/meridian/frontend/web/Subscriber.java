@@ -1,0 +1,122 @@
+package meridian.frontend.web;
+
+import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.json.DecodeException;
+import io.vertx.core.json.Json;
+import io.vertx.core.json.JsonArray;
+import io.vertx.core.json.JsonObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** One WebSocket. */
+final class Subscriber {
+    private static final int MOST_UNSENT_BYTES = 1 << 20;
+    private static final int MOST_TOPICS = 200;
+    private static final short TRY_AGAIN_LATER = 1013;
+
+    private final ServerWebSocket socket;
+    private final String category;
+    private final Streams streams;
+    private final Caller caller;
+    private final Map<String, Topic> topics = new HashMap<>();
+    private boolean isClosing;
+
+    Subscriber(ServerWebSocket socket, String category, Streams streams, Caller caller) {
+        this.socket = socket;
+        this.category = category;
+        this.streams = streams;
+        this.caller = caller;
+        socket.setWriteQueueMaxSize(MOST_UNSENT_BYTES);
+    }
+
+    void onText(String text) {
+        if (isClosing) {
+            return;
+        }
+        try {
+            caller.admit();
+        } catch (Refusal flood) {
+            close(flood.getMessage());
+            return;
+        }
+        caller.charge(() -> answer(text));
+    }
+
+    void onClosed() {
+        topics.values().forEach(topic -> topic.subscribers.remove(this));
+    }
+
+    void send(String message) {
+        if (isClosing || socket.isClosed()) {
+            return;
+        }
+        if (socket.writeQueueFull()) {
+            close("you read too slowly");
+        } else {
+            socket.writeTextMessage(message);
+        }
+    }
+
+    void close(String reason) {
+        if (!isClosing) {
+            isClosing = true;
+            socket.close(TRY_AGAIN_LATER, reason);
+        }
+    }
+
+    private void answer(String text) {
+        JsonObject answer = JsonObject.of("success", true, "ret_msg", "");
+        List<String> snapshots = new ArrayList<>();
+        try {
+            if (!(Json.decodeValue(text) instanceof JsonObject request)
+                    || !(request.getValue("op") instanceof String operation)) {
+                throw Refusal.badParameter("a request is a JSON object with an op");
+            }
+            answer.put("op", operation).put("req_id", Objects.toString(request.getValue("req_id"), ""));
+            switch (operation) {
+                case "ping" -> answer.put("ret_msg", "pong");
+                case "subscribe" -> snapshots.addAll(subscribe(names(request)));
+                case "unsubscribe" ->
+                    names(request).stream()
+                            .map(topics::remove)
+                            .filter(Objects::nonNull)
+                            .forEach(topic -> topic.subscribers.remove(this));
+                default -> throw Refusal.badParameter("op must be subscribe, unsubscribe or ping");
+            }
+        } catch (Refusal refusal) {
+            answer.put("success", false).put("ret_msg", refusal.getMessage());
+        } catch (DecodeException e) {
+            answer.put("success", false).put("ret_msg", "that is not JSON");
+        }
+        send(answer.encode());
+        snapshots.forEach(this::send);
+    }
+
+    /** To all of them, or to none. Returns their snapshots. */
+    private List<String> subscribe(List<String> names) {
+        List<String> added =
+                names.stream().filter(name -> !topics.containsKey(name)).toList();
+        if (topics.size() + added.size() > MOST_TOPICS) {
+            throw Refusal.tooMany("a connection may have " + MOST_TOPICS + " topics");
+        }
+        List<Topic> found =
+                added.stream().map(name -> streams.find(name, category)).toList();
+        List<String> snapshots =
+                found.stream().map(Topic::snapshot).filter(Objects::nonNull).toList();
+        for (Topic topic : found) {
+            topics.put(topic.name, topic);
+            streams.join(topic, this);
+        }
+        return snapshots;
+    }
+
+    private static List<String> names(JsonObject request) {
+        if (!(request.getValue("args") instanceof JsonArray names)) {
+            throw Refusal.badParameter("args must be a list of topics");
+        }
+        return names.stream().map(String::valueOf).distinct().toList();
+    }
+}

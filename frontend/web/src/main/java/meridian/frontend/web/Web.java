@@ -1,0 +1,72 @@
+package meridian.frontend.web;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import meridian.platform.Daemons;
+
+/** Public market data in the shape of Bybit's v5 API. It holds no key of the cluster, and is a client like any other. See docs/web.md. */
+public final class Web implements AutoCloseable {
+    private static final int HISTORY_THREADS = 4;
+    private static final long PAUSE_MILLIS = 1_000;
+
+    private final ExecutorService followers = Executors.newCachedThreadPool(new Daemons("web-follower"));
+    private final ExecutorService historyThreads =
+            Executors.newFixedThreadPool(HISTORY_THREADS, new Daemons("web-history"));
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setEventLoopPoolSize(1)
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final Endpoints endpoints;
+    private final WebServer server;
+
+    public Web(WebSettings settings) {
+        Markets markets = new Markets(settings.venue());
+        HistoryAccess history = new HistoryAccess(settings, markets);
+        endpoints = new Endpoints(
+                markets, new LiveBooks(settings.venue(), markets), new Tickers(markets, history), history);
+        server = new WebServer(settings, endpoints, historyThreads);
+    }
+
+    /** Returns the port. It answers that it is unavailable until it has heard from the venue. */
+    public int start() {
+        List.of(endpoints.markets(), endpoints.books(), endpoints.tickers())
+                .forEach(task -> followers.execute(() -> repeat(task)));
+        vertx.deployVerticle(server).toCompletionStage().toCompletableFuture().join();
+        return server.port();
+    }
+
+    /** Whether it has every book. */
+    public boolean isReady() {
+        return endpoints.markets().isCurrent()
+                && endpoints.markets().lastKnown().stream()
+                        .allMatch(market -> endpoints.books().find(market.id()) != null);
+    }
+
+    /** Fails once it cannot go on, as when its session has been disabled. */
+    public CompletableFuture<Void> failure() {
+        return failure;
+    }
+
+    private void repeat(Runnable task) {
+        try {
+            while (true) {
+                task.run();
+                Thread.sleep(PAUSE_MILLIS);
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            failure.completeExceptionally(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        followers.shutdownNow();
+        historyThreads.shutdownNow();
+        vertx.close().await();
+    }
+}

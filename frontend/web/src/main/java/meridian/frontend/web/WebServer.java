@@ -1,0 +1,207 @@
+package meridian.frontend.web;
+
+import io.vertx.core.Future;
+import io.vertx.core.VerticleBase;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.json.JsonObject;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** HTTP, and the limits on each address. All of it runs on one thread, which never blocks. */
+final class WebServer extends VerticleBase {
+    private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
+    private static final Pattern STREAM_PATH = Pattern.compile("/v5/public/(spot|linear)");
+    private static final int MOST_CONNECTIONS = 16_000;
+    private static final int MOST_MESSAGE_BYTES = 16 << 10;
+    private static final int SILENCE_SECONDS = 60;
+    private static final long FORGET_MILLIS = 10_000;
+
+    private final WebSettings settings;
+    private final Endpoints endpoints;
+    private final Executor historyThreads;
+    private final Streams streams;
+    private final Map<String, Caller> callers = new HashMap<>();
+    private final Map<HttpConnection, Caller> connections = new HashMap<>();
+    private volatile HttpServer server;
+
+    WebServer(WebSettings settings, Endpoints endpoints, Executor historyThreads) {
+        this.settings = settings;
+        this.endpoints = endpoints;
+        this.historyThreads = historyThreads;
+        streams = new Streams(endpoints);
+    }
+
+    @Override
+    public Future<?> start() {
+        HttpServerOptions options = new HttpServerOptions()
+                .setHttp2ClearTextEnabled(false)
+                .setReadIdleTimeout(SILENCE_SECONDS)
+                .setWriteIdleTimeout(SILENCE_SECONDS)
+                .setMaxWebSocketFrameSize(MOST_MESSAGE_BYTES)
+                .setMaxWebSocketMessageSize(MOST_MESSAGE_BYTES)
+                // Each subscriber's copy would be compressed by itself.
+                .setPerMessageWebSocketCompressionSupported(false)
+                .setPerFrameWebSocketCompressionSupported(false);
+        settings.identity()
+                .ifPresent(identity -> options.setSsl(true)
+                        .setKeyCertOptions(new PemKeyCertOptions()
+                                .setCertPath(identity.certificate().toString())
+                                .setKeyPath(identity.privateKey().toString())));
+        vertx.setPeriodic(FORGET_MILLIS, timer -> callers.values().removeIf(Caller::isIdle));
+        publish();
+        server = vertx.createHttpServer(options)
+                .connectionHandler(this::onConnection)
+                .requestHandler(this::onRequest)
+                .exceptionHandler(strangers -> {});
+        return server.listen(
+                settings.address().getPort(), settings.address().getAddress().getHostAddress());
+    }
+
+    int port() {
+        return server.actualPort();
+    }
+
+    /** The pause follows the work, so that requests get their turn however many subscribers there are. */
+    private void publish() {
+        try {
+            streams.publish();
+        } finally {
+            vertx.setTimer(Streams.PUBLISH_MILLIS, timer -> publish());
+        }
+    }
+
+    private void onConnection(HttpConnection connection) {
+        Caller caller = callers.computeIfAbsent(
+                connection.remoteAddress().hostAddress(), address -> new Caller(settings.requestsPerSecond()));
+        connection.exceptionHandler(strangers -> {});
+        // A few beyond the limit are kept until they can be told why.
+        if (connections.size() >= MOST_CONNECTIONS || caller.connections >= settings.connectionsPerAddress() + 8) {
+            connection.close();
+            return;
+        }
+        caller.connections++;
+        connections.put(connection, caller);
+        connection.closeHandler(closed -> onClosed(connection));
+    }
+
+    private void onClosed(HttpConnection connection) {
+        Caller caller = connections.remove(connection);
+        if (caller != null) {
+            caller.connections--;
+        }
+    }
+
+    private void onRequest(HttpServerRequest request) {
+        try {
+            Caller caller = connections.get(request.connection());
+            if (caller == null || caller.connections > settings.connectionsPerAddress()) {
+                throw Refusal.tooMany("an address may have " + settings.connectionsPerAddress() + " connections");
+            }
+            if (request.response().writeQueueFull()) {
+                throw Refusal.tooMany("read your answers before you send more requests");
+            }
+            caller.admit();
+            if (!request.method().equals(HttpMethod.GET) || hasBody(request)) {
+                throw Refusal.unknownPath();
+            }
+            caller.charge(() -> serve(request, caller));
+        } catch (RuntimeException e) {
+            refuse(request, e);
+        }
+    }
+
+    private static boolean hasBody(HttpServerRequest request) {
+        return request.headers().contains(HttpHeaders.TRANSFER_ENCODING)
+                || !Objects.toString(request.getHeader(HttpHeaders.CONTENT_LENGTH), "0")
+                        .equals("0");
+    }
+
+    private void serve(HttpServerRequest request, Caller caller) {
+        Matcher stream = STREAM_PATH.matcher(request.path());
+        if (stream.matches()) {
+            request.toWebSocket()
+                    .onSuccess(socket -> onSocket(
+                            socket, request.connection(), new Subscriber(socket, stream.group(1), streams, caller)));
+            return;
+        }
+        Endpoints.Endpoint endpoint = endpoints.at(request.path());
+        Query query = queryOf(request);
+        if (endpoint.blocks()) {
+            Future.fromCompletionStage(caller.askHistory(() -> endpoint.answer().apply(query), historyThreads), context)
+                    .onComplete(
+                            result -> caller.charge(() -> answer(request, 0, "OK", result)),
+                            failure -> refuse(request, failure));
+        } else {
+            answer(request, 0, "OK", endpoint.answer().apply(query));
+        }
+    }
+
+    private static Query queryOf(HttpServerRequest request) {
+        try {
+            return new Query(request.params());
+        } catch (IllegalArgumentException e) {
+            throw Refusal.badParameter("the query has a wrong percent escape");
+        }
+    }
+
+    private void onSocket(ServerWebSocket socket, HttpConnection connection, Subscriber subscriber) {
+        socket.textMessageHandler(subscriber::onText);
+        socket.binaryMessageHandler(bytes -> subscriber.close("requests are text"));
+        socket.exceptionHandler(failure -> subscriber.close("a message may have " + MOST_MESSAGE_BYTES + " bytes"));
+        socket.closeHandler(closed -> {
+            subscriber.onClosed();
+            onClosed(connection);
+        });
+    }
+
+    /** Anything but a wrong parameter also ends the connection, so that no unread body or flood follows. */
+    private static void refuse(HttpServerRequest request, Throwable failure) {
+        if (!((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal)) {
+            LOG.error("a request has failed", failure);
+            request.response().setStatusCode(500).end();
+            return;
+        }
+        request.response().setStatusCode(refusal.httpStatus);
+        if (refusal.httpStatus != 200) {
+            request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        }
+        Future<Void> sent = refusal.retCode == Refusal.NO_CODE
+                ? request.response()
+                        .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain")
+                        .end(refusal.getMessage())
+                : answer(request, refusal.retCode, refusal.getMessage(), new JsonObject());
+        if (refusal.httpStatus != 200) {
+            sent.onComplete(done -> request.connection().close());
+        }
+    }
+
+    private static Future<Void> answer(HttpServerRequest request, int retCode, String retMsg, JsonObject result) {
+        return request.response()
+                .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .end(JsonObject.of(
+                                "retCode",
+                                retCode,
+                                "retMsg",
+                                retMsg,
+                                "result",
+                                result,
+                                "time",
+                                System.currentTimeMillis())
+                        .toBuffer());
+    }
+}
