@@ -45,6 +45,7 @@ class MigrationTest {
             Shell.succeed(directory, "up");
 
             old.letClientsCheck();
+            Shell.succeed(directory, "await-ready history-1");
             assertThat(Shell.succeed(directory, "statement 11")).contains("Opening", "the history begins at");
             assertThat(Shell.succeed(directory, "reconcile")).contains("no difference");
             assertThat(Shell.succeed(directory, "replay --from 1 --to 200")

@@ -7,15 +7,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import meridian.platform.Allowance;
 
-/** One address's share of the server. For the server's thread. */
+/** One address's share of the server. */
 final class Caller {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** So that one address gets at most a tenth of the server's thread, however dear its requests are. */
-    private static final int COST_OF_WORK = 10;
+    /** An answer costs one more request for each so many bytes. */
+    private static final int BYTES_PER_REQUEST = 16 << 10;
 
     private static final int MOST_WAITING_FOR_HISTORY = 16;
 
+    /** Guarded by {@link Callers}. */
     int connections;
 
     private final int requestsPerSecond;
@@ -27,7 +28,7 @@ final class Caller {
         this.requestsPerSecond = requestsPerSecond;
     }
 
-    void admit() {
+    synchronized void admit() {
         if (!allowance.isLeft(System.nanoTime())) {
             throw Refusal.tooMany(
                     "an address may make " + requestsPerSecond + " requests a second, and fewer large ones");
@@ -35,14 +36,12 @@ final class Caller {
         allowance.spend(TimeUnit.SECONDS.toNanos(1) / requestsPerSecond, System.nanoTime());
     }
 
-    void charge(Runnable work) {
-        long startNanos = System.nanoTime();
-        work.run();
-        allowance.spend(COST_OF_WORK * (System.nanoTime() - startNanos), System.nanoTime());
+    synchronized void onAnswered(long bytes) {
+        allowance.spend(TimeUnit.SECONDS.toNanos(bytes / BYTES_PER_REQUEST) / requestsPerSecond, System.nanoTime());
     }
 
     /** One at a time, so that an address holds only one of the threads. */
-    <T> CompletableFuture<T> askHistory(Supplier<T> question, Executor threads) {
+    synchronized <T> CompletableFuture<T> askHistory(Supplier<T> question, Executor threads) {
         if (waitingForHistory.get() >= MOST_WAITING_FOR_HISTORY) {
             throw Refusal.tooMany("an address may wait for " + MOST_WAITING_FOR_HISTORY + " answers from the history");
         }
@@ -55,7 +54,7 @@ final class Caller {
     }
 
     /** Whether forgetting it would change nothing. */
-    boolean isIdle() {
+    synchronized boolean isIdle() {
         return connections == 0 && lastForHistory.isDone() && allowance.isLeft(System.nanoTime() - BURST_NANOS);
     }
 }

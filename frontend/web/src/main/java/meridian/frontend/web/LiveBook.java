@@ -2,6 +2,7 @@ package meridian.frontend.web;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import meridian.client.marketdata.LocalBook;
 import meridian.history.read.MarketHistory;
 import meridian.protocol.Envelope;
@@ -26,7 +27,7 @@ final class LiveBook {
     private final LocalBook book = new LocalBook();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final BookTradeDecoder trade = new BookTradeDecoder();
-    private final List<MarketHistory.Trade> trades = new ArrayList<>();
+    private TradeLink newest = new TradeLink();
     private long timeNanos;
     private long lastPrice;
 
@@ -38,8 +39,10 @@ final class LiveBook {
         }
         if (templateId == BookTradeDecoder.TEMPLATE_ID) {
             lastPrice = trade.wrapAndApplyHeader(message, offset, header).price();
-            trades.add(
-                    new MarketHistory.Trade(timeNanos, trade.executionId(), lastPrice, trade.quantity(), trade.side()));
+            newest.trade =
+                    new MarketHistory.Trade(timeNanos, trade.executionId(), lastPrice, trade.quantity(), trade.side());
+            newest.next = new TradeLink();
+            newest = newest.next;
         }
     }
 
@@ -64,10 +67,33 @@ final class LiveBook {
                 lastPrice);
     }
 
-    /** Those since the last call. */
-    synchronized List<MarketHistory.Trade> takeTrades() {
-        List<MarketHistory.Trade> taken = List.copyOf(trades);
-        trades.clear();
-        return taken;
+    /** Each call of the result gives the trades since the call before, or since now. */
+    synchronized Supplier<List<MarketHistory.Trade>> followTrades() {
+        return new TradeCursor(newest);
+    }
+
+    /** Only cursors hold on to the older ones. */
+    private static final class TradeLink {
+        MarketHistory.Trade trade;
+        TradeLink next;
+    }
+
+    private final class TradeCursor implements Supplier<List<MarketHistory.Trade>> {
+        private TradeLink unread;
+
+        TradeCursor(TradeLink unread) {
+            this.unread = unread;
+        }
+
+        @Override
+        public List<MarketHistory.Trade> get() {
+            List<MarketHistory.Trade> trades = new ArrayList<>();
+            synchronized (LiveBook.this) {
+                for (; unread.next != null; unread = unread.next) {
+                    trades.add(unread.trade);
+                }
+            }
+            return trades;
+        }
     }
 }

@@ -3,9 +3,8 @@ package meridian.frontend.web;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import meridian.history.read.MarketHistory;
 
-/** The topics that have subscribers. For the server's thread. */
+/** The topics that have subscribers on one of the server's threads. */
 final class Streams {
     static final long PUBLISH_MILLIS = 20;
 
@@ -27,18 +26,16 @@ final class Streams {
     }
 
     void publish() {
-        Map<LiveBook, List<MarketHistory.Trade>> trades = new HashMap<>();
-        venue.books().all().forEach(book -> trades.put(book, book.takeTrades()));
-        topics.values().removeIf(topic -> topic.subscribers.isEmpty() || !publish(topic, trades.get(topic.book)));
+        topics.values().removeIf(topic -> topic.subscribers.isEmpty() || !publish(topic));
     }
 
     /** Returns false if the topic has ended. */
-    private boolean publish(Topic topic, List<MarketHistory.Trade> trades) {
+    private boolean publish(Topic topic) {
         try {
             if (!venue.books().of(topic.market).equals(topic.book)) {
                 throw Refusal.unavailable("market data has had a gap");
             }
-            String news = topic.news(trades);
+            String news = topic.news();
             if (news != null) {
                 List.copyOf(topic.subscribers).forEach(subscriber -> subscriber.send(news));
             }

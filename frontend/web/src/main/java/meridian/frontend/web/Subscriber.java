@@ -42,7 +42,7 @@ final class Subscriber {
             close(flood.getMessage());
             return;
         }
-        caller.charge(() -> answer(text));
+        answer(text);
     }
 
     void onClosed() {
@@ -93,6 +93,7 @@ final class Subscriber {
         }
         send(answer.encode());
         snapshots.forEach(this::send);
+        caller.onAnswered(snapshots.stream().mapToLong(String::length).sum());
     }
 
     /** To all of them, or to none. Returns their snapshots. */

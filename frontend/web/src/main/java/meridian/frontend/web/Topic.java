@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import meridian.client.marketdata.LocalBook;
@@ -47,7 +48,7 @@ abstract class Topic {
     abstract String snapshot();
 
     /** Null if there is none. */
-    abstract String news(List<MarketHistory.Trade> trades);
+    abstract String news();
 
     final String message(String type, long timeMillis, Object data) {
         return JsonObject.of("topic", name, "type", type, "ts", timeMillis, "data", data)
@@ -55,8 +56,11 @@ abstract class Topic {
     }
 
     private static final class Trades extends Topic {
+        private final Supplier<List<MarketHistory.Trade>> unsent;
+
         Trades(String name, Market market, LiveBook book) {
             super(name, market, book);
+            unsent = book.followTrades();
         }
 
         @Override
@@ -65,7 +69,8 @@ abstract class Topic {
         }
 
         @Override
-        String news(List<MarketHistory.Trade> trades) {
+        String news() {
+            List<MarketHistory.Trade> trades = unsent.get();
             return trades.isEmpty()
                     ? null
                     : message(
@@ -104,7 +109,7 @@ abstract class Topic {
         }
 
         @Override
-        String news(List<MarketHistory.Trade> trades) {
+        String news() {
             JsonObject before = sent;
             sent = venue.tickers().of(venue.markets().find(market.category(), market.symbol()), book);
             return sent.equals(before) ? null : snapshot();
@@ -130,7 +135,7 @@ abstract class Topic {
         }
 
         @Override
-        String news(List<MarketHistory.Trade> trades) {
+        String news() {
             if (book.number() == sent.number()) {
                 return null;
             }

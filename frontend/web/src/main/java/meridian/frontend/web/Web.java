@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import meridian.platform.Daemons;
 
 /** Public market data in the shape of Bybit's v5 API. It holds no key of the cluster, and is a client like any other. See docs/web.md. */
@@ -17,27 +18,32 @@ public final class Web implements AutoCloseable {
     private final ExecutorService followers = Executors.newCachedThreadPool(new Daemons("web-follower"));
     private final ExecutorService historyThreads =
             Executors.newFixedThreadPool(HISTORY_THREADS, new Daemons("web-history"));
-    private final Vertx vertx = Vertx.vertx(new VertxOptions()
-            .setEventLoopPoolSize(1)
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final Vertx vertx = Vertx.vertx(
+            new VertxOptions().setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Endpoints endpoints;
-    private final WebServer server;
+    private final List<WebServer> servers;
 
     public Web(WebSettings settings) {
         Markets markets = new Markets(settings.venue());
         HistoryAccess history = new HistoryAccess(settings, markets);
         endpoints = new Endpoints(
                 markets, new LiveBooks(settings.venue(), markets), new Tickers(markets, history), history);
-        server = new WebServer(settings, endpoints, historyThreads);
+        Callers callers = new Callers(settings);
+        servers = Stream.generate(() -> new WebServer(settings, endpoints, callers, historyThreads))
+                .limit(settings.threads())
+                .toList();
     }
 
     /** Returns the port. It answers that it is unavailable until it has heard from the venue. */
     public int start() {
         List.of(endpoints.markets(), endpoints.books(), endpoints.tickers())
                 .forEach(task -> followers.execute(() -> repeat(task)));
-        vertx.deployVerticle(server).toCompletionStage().toCompletableFuture().join();
-        return server.port();
+        servers.forEach(server -> vertx.deployVerticle(server)
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join());
+        return servers.get(0).port();
     }
 
     /** Whether it has every book. */

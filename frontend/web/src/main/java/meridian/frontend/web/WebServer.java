@@ -21,12 +21,12 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** HTTP, and the limits on each address. All of it runs on one thread, which never blocks. */
+/** One of the threads that serve HTTP, with the connections that it has been dealt. It never blocks. */
 final class WebServer extends VerticleBase {
     private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
     private static final Pattern STREAM_PATH = Pattern.compile("/v5/public/(spot|linear)");
-    private static final int MOST_CONNECTIONS = 16_000;
     private static final int MOST_MESSAGE_BYTES = 16 << 10;
+    private static final int SHARED_FREE_PORT = -1;
     private static final int SILENCE_SECONDS = 60;
     private static final long FORGET_MILLIS = 10_000;
 
@@ -34,11 +34,12 @@ final class WebServer extends VerticleBase {
     private final Endpoints endpoints;
     private final Executor historyThreads;
     private final Streams streams;
-    private final Map<String, Caller> callers = new HashMap<>();
+    private final Callers callers;
     private final Map<HttpConnection, Caller> connections = new HashMap<>();
     private volatile HttpServer server;
 
-    WebServer(WebSettings settings, Endpoints endpoints, Executor historyThreads) {
+    WebServer(WebSettings settings, Endpoints endpoints, Callers callers, Executor historyThreads) {
+        this.callers = callers;
         this.settings = settings;
         this.endpoints = endpoints;
         this.historyThreads = historyThreads;
@@ -61,14 +62,16 @@ final class WebServer extends VerticleBase {
                         .setKeyCertOptions(new PemKeyCertOptions()
                                 .setCertPath(identity.certificate().toString())
                                 .setKeyPath(identity.privateKey().toString())));
-        vertx.setPeriodic(FORGET_MILLIS, timer -> callers.values().removeIf(Caller::isIdle));
+        vertx.setPeriodic(FORGET_MILLIS, timer -> callers.forgetIdleOnes());
         publish();
         server = vertx.createHttpServer(options)
                 .connectionHandler(this::onConnection)
                 .requestHandler(this::onRequest)
                 .exceptionHandler(strangers -> {});
+        int port = settings.address().getPort();
         return server.listen(
-                settings.address().getPort(), settings.address().getAddress().getHostAddress());
+                port == 0 ? SHARED_FREE_PORT : port,
+                settings.address().getAddress().getHostAddress());
     }
 
     int port() {
@@ -85,15 +88,12 @@ final class WebServer extends VerticleBase {
     }
 
     private void onConnection(HttpConnection connection) {
-        Caller caller = callers.computeIfAbsent(
-                connection.remoteAddress().hostAddress(), address -> new Caller(settings.requestsPerSecond()));
+        Caller caller = callers.onConnected(connection.remoteAddress().hostAddress());
         connection.exceptionHandler(strangers -> {});
-        // A few beyond the limit are kept until they can be told why.
-        if (connections.size() >= MOST_CONNECTIONS || caller.connections >= settings.connectionsPerAddress() + 8) {
+        if (caller == null) {
             connection.close();
             return;
         }
-        caller.connections++;
         connections.put(connection, caller);
         connection.closeHandler(closed -> onClosed(connection));
     }
@@ -101,14 +101,14 @@ final class WebServer extends VerticleBase {
     private void onClosed(HttpConnection connection) {
         Caller caller = connections.remove(connection);
         if (caller != null) {
-            caller.connections--;
+            callers.onClosed(caller);
         }
     }
 
     private void onRequest(HttpServerRequest request) {
         try {
             Caller caller = connections.get(request.connection());
-            if (caller == null || caller.connections > settings.connectionsPerAddress()) {
+            if (caller == null || callers.hasTooMany(caller)) {
                 throw Refusal.tooMany("an address may have " + settings.connectionsPerAddress() + " connections");
             }
             if (request.response().writeQueueFull()) {
@@ -118,7 +118,7 @@ final class WebServer extends VerticleBase {
             if (!request.method().equals(HttpMethod.GET) || hasBody(request)) {
                 throw Refusal.unknownPath();
             }
-            caller.charge(() -> serve(request, caller));
+            serve(request, caller);
         } catch (RuntimeException e) {
             refuse(request, e);
         }
@@ -142,12 +142,15 @@ final class WebServer extends VerticleBase {
         Query query = queryOf(request);
         if (endpoint.blocks()) {
             Future.fromCompletionStage(caller.askHistory(() -> endpoint.answer().apply(query), historyThreads), context)
-                    .onComplete(
-                            result -> caller.charge(() -> answer(request, 0, "OK", result)),
-                            failure -> refuse(request, failure));
+                    .onComplete(result -> succeed(request, caller, result), failure -> refuse(request, failure));
         } else {
-            answer(request, 0, "OK", endpoint.answer().apply(query));
+            succeed(request, caller, endpoint.answer().apply(query));
         }
+    }
+
+    private static void succeed(HttpServerRequest request, Caller caller, JsonObject result) {
+        answer(request, 0, "OK", result);
+        caller.onAnswered(request.response().bytesWritten());
     }
 
     private static Query queryOf(HttpServerRequest request) {

@@ -18,6 +18,7 @@ public record WebSettings(
         Login venue,
         Database history,
         long clusterId,
+        int threads,
         int requestsPerSecond,
         int connectionsPerAddress) {
     public record Login(

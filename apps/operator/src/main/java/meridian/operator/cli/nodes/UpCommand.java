@@ -201,7 +201,12 @@ public final class UpCommand extends ClusterCommand {
         }
         out().printf("%d nodes are running; starting %d.%n", running.size(), stopped.size());
         stopped.forEach(node -> cluster.start(node.name()));
-        cluster.awaitReady(START_TIMEOUT);
+        // The price feeds must not wait for the history's database.
+        cluster.awaitReady(
+                cluster.config().nodes().stream()
+                        .filter(node -> !node.has(NodeRole.HISTORY))
+                        .toList(),
+                START_TIMEOUT);
         return cluster;
     }
 

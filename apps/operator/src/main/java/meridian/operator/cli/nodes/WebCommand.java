@@ -60,6 +60,9 @@ public final class WebCommand extends ClusterCommand {
     @Option(names = "--connections", paramLabel = "N", description = "For each address. Default: ${DEFAULT-VALUE}.")
     private int connections = 100;
 
+    @Option(names = "--threads", paramLabel = "N", description = "That serve connections. Default: ${DEFAULT-VALUE}.")
+    private int threads = 4;
+
     // For 'up'. It is written once every book is served.
     @Option(names = "--address-file", hidden = true)
     private Path addressFile;
@@ -94,8 +97,8 @@ public final class WebCommand extends ClusterCommand {
                 || (certificate == null && !address.getAddress().isLoopbackAddress())) {
             throw new OperatorException("give both --certificate and --key; only on loopback can it do without them");
         }
-        if (requestsPerSecond < 1 || connections < 1) {
-            throw new OperatorException("--requests-per-second and --connections must be at least 1");
+        if (requestsPerSecond < 1 || connections < 1 || threads < 1) {
+            throw new OperatorException("--requests-per-second, --connections and --threads must be at least 1");
         }
         Cluster cluster = target.cluster();
         var login = new WebSettings.Login(
@@ -110,6 +113,7 @@ public final class WebCommand extends ClusterCommand {
                 login,
                 Database.of(DatabaseFile.read(DatabaseFile.beside(target.file()))),
                 cluster.config().id(),
+                threads,
                 requestsPerSecond,
                 connections);
     }
