@@ -11,6 +11,7 @@ const url = process.argv[2];
 const ws = url.replace('http', 'ws');
 const exchange = new ccxt.pro.bybit({
   urls: { api: { public: url, ws: { public: { spot: `${ws}/v5/public/spot`, linear: `${ws}/v5/public/linear` } } } },
+  options: { maxRetriesOnFailure: 120, maxRetriesOnFailureDelay: 500 },
 });
 await exchange.loadHttpProxyAgent(); // ccxt needs it for a WebSocket without TLS.
 const answers = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
@@ -118,6 +119,7 @@ async function mistakes() {
 }
 
 async function faults() {
+  exchange.options.maxRetriesOnFailure = 0;
   const watched = exchange.orderbooks['ETH/USD'];
   await meridian('kill history-1');
   await meridian('kill frontend-1');
@@ -143,8 +145,8 @@ async function flood() {
 }
 
 await markets();
-await trading('ETH/USD', 'ETH-USD');
 await trading('ETH/USD:USD', 'ETH-PERP');
+await trading('ETH/USD', 'ETH-USD');
 await funding();
 await mistakes();
 await faults();

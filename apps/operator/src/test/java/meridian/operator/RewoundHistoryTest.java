@@ -20,7 +20,7 @@ class RewoundHistoryTest extends HistoryScene {
     void fillsThatTheVenueHasGivenUpAreShownToNobodyAndAreKeptAside() throws IOException, SQLException {
         create(layout());
         form();
-        succeed("order buy 0.01 BTC-USD");
+        Shell.succeedInTime(cluster.directory(), "order buy 0.01 BTC-USD");
         List<NodeConfig> venue = cluster.config().nodes().stream()
                 .filter(node -> !node.has(NodeRole.HISTORY))
                 .toList();
@@ -29,7 +29,7 @@ class RewoundHistoryTest extends HistoryScene {
             FileTrees.copy(node.directory(), home.resolve(node.name()));
         }
         start(venue);
-        succeed("order buy 0.02 BTC-USD");
+        Shell.succeedInTime(cluster.directory(), "order buy 0.02 BTC-USD");
         awaitHistory();
         assertThat(succeed("fills 11")).contains("0.01000000", "0.02000000");
 
@@ -39,7 +39,7 @@ class RewoundHistoryTest extends HistoryScene {
             FileTrees.copy(home.resolve(node.name()), node.directory());
         }
         start(venue);
-        succeed("order buy 0.03 BTC-USD");
+        Shell.succeedInTime(cluster.directory(), "order buy 0.03 BTC-USD");
         awaitComplaint("given up");
         Await.until(
                 "a refusal",

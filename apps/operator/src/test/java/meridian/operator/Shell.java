@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.Stream;
+import meridian.operator.cluster.Await;
 
 /** Runs {@code meridian} commands inside the test's JVM. */
 final class Shell {
@@ -26,6 +29,20 @@ final class Shell {
 
     static String succeed(Path cluster, String command) {
         Result result = on(cluster, command);
+        assertThat(result.status()).as(result.output()).isZero();
+        return result.output();
+    }
+
+    /** For a test that is not about orders: one that a busy machine has had rejected never executes, and is sent again. */
+    static String succeedInTime(Path cluster, String command) {
+        Result result = Await.found(
+                command,
+                Duration.ofMinutes(1),
+                "it is always rejected",
+                () -> Optional.of(on(cluster, command))
+                        .filter(attempt -> !attempt.output()
+                                .matches(
+                                        "(?s).*(DeadlinePassed|Overloaded|StaleIndex|NoPriceQuorum|NoRiskReplica).*")));
         assertThat(result.status()).as(result.output()).isZero();
         return result.output();
     }

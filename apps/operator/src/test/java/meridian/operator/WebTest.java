@@ -60,7 +60,7 @@ class WebTest {
                 if (line.startsWith(KILL)) {
                     cluster.process(line.substring(KILL.length())).kill();
                 } else if (line.startsWith(COMMAND)) {
-                    Shell.succeed(directory, line.substring(COMMAND.length()));
+                    Shell.succeedInTime(directory, line.substring(COMMAND.length()));
                 } else {
                     continue;
                 }

@@ -2,6 +2,8 @@ package meridian.frontend.web;
 
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.history.read.MarketHistory;
@@ -23,7 +25,7 @@ final class HistoryAccess {
 
     private final WebSettings settings;
     private final Markets markets;
-    private final ThreadLocal<Sql> connections = new ThreadLocal<>();
+    private final Queue<Sql> idle = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isFailing = new AtomicBoolean();
 
     HistoryAccess(WebSettings settings, Markets markets) {
@@ -34,11 +36,11 @@ final class HistoryAccess {
     /** @param neededNanos the answer would be wrong if the history ended well before this, or before now if that is earlier */
     <T> T ask(Market market, long neededNanos, Question<T> question) {
         long dueNanos = Math.min(neededNanos, markets.venueNanos() - STALE_NANOS);
+        Sql sql = idle.poll();
         try {
-            if (connections.get() == null) {
-                connections.set(settings.history().connectToServe());
+            if (sql == null) {
+                sql = settings.history().connectToServe();
             }
-            Sql sql = connections.get();
             boolean isSound = Progress.read(sql)
                     .filter(progress -> progress.clusterId() == settings.clusterId()
                             && progress.abandonedAfter().isEmpty()
@@ -47,11 +49,11 @@ final class HistoryAccess {
             Optional<T> answer =
                     isSound ? Optional.of(question.ask(new MarketHistory(sql, market.id()))) : Optional.empty();
             sql.commit();
+            idle.add(sql);
             isFailing.set(false);
             return answer.orElseThrow(() -> Refusal.unavailable("the history is not up to date just now"));
         } catch (SQLException e) {
-            CloseHelper.quietClose(connections.get());
-            connections.remove();
+            CloseHelper.quietClose(sql);
             if (!isFailing.getAndSet(true)) {
                 LOG.warn("{} fails: {}", settings.history(), e.getMessage());
             }
