@@ -1,5 +1,6 @@
 package meridian.risk.liquidation;
 
+import meridian.risk.liquidation.Ranking.BookSide;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -45,6 +46,11 @@ final class DistressedAccount {
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
     private long watchNanos;
+private long progressedAtNanos;
+/** Null unless it rests because this side has no order for its largest position. */
+private BookSide emptySide;
+
+private boolean waitsForBook;
     private boolean underReview;
     private int enoughMessages;
     private List<Proposal> last = List.of();
@@ -54,20 +60,30 @@ final class DistressedAccount {
         this.deleveraging = deleveraging;
         this.id = id;
         this.dueAtNanos = nowNanos;
+this.progressedAtNanos = nowNanos;
     }
 
     int id() {
         return id;
     }
 
-    boolean due(long nowNanos) {
-        return nowNanos - dueAtNanos >= 0;
+    long dueAtNanos() {
+        return dueAtNanos;
     }
 
-    int compareDueTimes(DistressedAccount other) {
-        return dueAtNanos == other.dueAtNanos
-                ? Integer.compare(id, other.id)
-                : Long.signum(dueAtNanos - other.dueAtNanos);
+    /** When it was found, or last had something closed. */
+    long progressedAtNanos() {
+        return progressedAtNanos;
+    }
+
+    /** Its book has orders again. Returns whether that has ended a rest. */
+    boolean wake(long nowNanos) {
+        waitsForBook = false;
+        boolean woken = !underReview && emptySide != null;
+        if (woken) {
+            dueAtNanos = nowNanos;
+        }
+        return woken;
     }
 
     boolean isUnderReview() {
@@ -83,13 +99,18 @@ final class DistressedAccount {
     }
 
     /** For when there was nothing to propose, or the proposal has been sent. */
-    void endReview() {
+    void endReview(EmptyBooks emptyBooks) {
         underReview = false;
+        if (emptySide != null && !waitsForBook) {
+            waitsForBook = true;
+            emptyBooks.add(this, emptySide);
+        }
     }
 
     /** For a look. Returns what to propose now, in order, which may be nothing. */
     List<Proposal> review(Core core, Distress distress, long nowNanos) {
         AccountView account = core.account(id);
+emptySide = null;
         if (!last.isEmpty()) {
             if (account.liquidationCount() == last.get(0).liquidationCount()
                     && nowNanos - proposedAtNanos < IGNORED_AFTER_NANOS) {
@@ -99,6 +120,7 @@ final class DistressedAccount {
                 progressed |= Math.abs(core.positionSize(id, made.instrumentId())) < Math.abs(made.size());
             }
             last = List.of();
+            progressedAtNanos = progressed ? nowNanos : progressedAtNanos;
         }
         List<PositionView> positions = account.positions().stream()
                 .filter(position -> canClose(core, distress, position, nowNanos))
@@ -118,9 +140,18 @@ final class DistressedAccount {
                     : propose(core, distress, account.liquidationCount(), next, positions, nowNanos);
             return last;
         }
+emptySide = tried.isEmpty() ? sideWithoutOrders(core, account.positions()) : null;
         dueAtNanos = nowNanos + nextRestNanos(distress);
         startRound();
         return List.of();
+    }
+
+    private static BookSide sideWithoutOrders(Core core, List<PositionView> positions) {
+        return positions.stream()
+                .filter(position -> core.allowsLiquidating(position.instrumentId(), position.size()))
+                .max(Comparator.comparingLong(DistressedAccount::value))
+                .map(position -> BookSide.opposing(position.instrumentId(), position.size()))
+                .orElse(null);
     }
 
     /** Only a round that proposed something has cost the other replicas anything. */

@@ -50,6 +50,7 @@ public final class Liquidator {
     private final MarginWatch watch;
     private final RollCall rollCall;
     private final DeleveragingQueues deleveraging;
+private final EmptyBooks emptyBooks;
     private final ReviewQueue urgent = new ReviewQueue();
     private final ReviewQueue others = new ReviewQueue();
     /** In order of arrival. The review queues have seen to the turns, and any precedence here would undo that. */
@@ -81,6 +82,7 @@ public final class Liquidator {
         Holdings holdings = new Holdings();
         watch = new MarginWatch(looks, holdings, rollCall, this::onDistress, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, new RankingPass(looks, watch));
+emptyBooks = new EmptyBooks(looks, account -> urgent.holds(account) || others.holds(account), this::awaitTurn, nowNanos);
         stepAtNanos = nowNanos;
         currentAtNanos = nowNanos;
     }
@@ -118,6 +120,9 @@ public final class Liquidator {
 
     private void step(boolean current, long nowNanos) {
         watch.step(nowNanos, distressed() > 0);
+if (current) {
+emptyBooks.step(nowNanos, distressed());
+}
         if (current || ++stepsBehind % STEPS_PER_RANKING_WHILE_BEHIND == 0) {
             deleveraging.step(nowNanos);
         }
@@ -186,10 +191,14 @@ public final class Liquidator {
     }
 
     private void endReview(DistressedAccount account) {
-        account.endReview();
-        urgent.awaitTurn(account);
-        others.awaitTurn(account);
-        underReview--;
+        account.endReview(emptyBooks);
+awaitTurn(account);
+underReview--;
+}
+
+private void awaitTurn(DistressedAccount account) {
+urgent.awaitTurn(account);
+others.awaitTurn(account);
     }
 
     private int send() {

@@ -17,9 +17,9 @@ final class ReviewQueue {
     private static final int CLASSES = Long.SIZE / 2;
 
     private static final Comparator<Place> SOONEST_DUE =
-            (one, other) -> one.account().compareDueTimes(other.account());
+            (one, other) -> Long.signum(one.dueAtNanos() - other.dueAtNanos());
 
-    /** An account under review is in none. One that has been removed stays until it is due, and is then dropped. */
+    /** An account under review is in none. A place that has been given up stays until it is due, and is then dropped. */
     private final List<Queue<Place>> classes = Stream.<Queue<Place>>generate(() -> new PriorityQueue<>(SOONEST_DUE))
             .limit(CLASSES)
             .toList();
@@ -27,10 +27,15 @@ final class ReviewQueue {
     private final Int2ObjectHashMap<Place> places = new Int2ObjectHashMap<>();
     private int turn;
 
-    private record Place(DistressedAccount account, int sizeClass) {}
+    private record Place(DistressedAccount account, int sizeClass, long dueAtNanos) {}
 
     boolean has(int accountId) {
         return places.containsKey(accountId);
+    }
+
+    boolean holds(DistressedAccount account) {
+        Place place = places.get(account.id());
+        return place != null && place.account() == account;
     }
 
     /** Whether the account is missing, or waits in too low a class because it has grown since it was added. */
@@ -41,15 +46,17 @@ final class ReviewQueue {
 
     /** It replaces any earlier entry for the same account. */
     void add(DistressedAccount account, Distress distress) {
-        places.put(account.id(), new Place(account, classOf(distress)));
+        places.put(account.id(), new Place(account, classOf(distress), account.dueAtNanos()));
         awaitTurn(account);
     }
 
-    /** For the end of a review. It does nothing unless the account belongs here. */
+    /** For the end of a review or of a rest. It does nothing unless the account belongs here. */
     void awaitTurn(DistressedAccount account) {
         Place place = places.get(account.id());
         if (place != null && place.account() == account && !account.isUnderReview()) {
-            classes.get(place.sizeClass()).add(place);
+            Place next = new Place(account, place.sizeClass(), account.dueAtNanos());
+places.put(account.id(), next);
+classes.get(next.sizeClass()).add(next);
         }
     }
 
@@ -68,8 +75,7 @@ final class ReviewQueue {
 
     /** Returns false if it was not here, or a newer entry has taken its place. */
     boolean remove(DistressedAccount account) {
-        Place place = places.get(account.id());
-        boolean here = place != null && place.account() == account;
+boolean here = holds(account);
         if (here) {
             remove(account.id());
         }
@@ -89,7 +95,7 @@ final class ReviewQueue {
 
     private DistressedAccount firstDue(int sizeClass, long nowNanos) {
         Queue<Place> waiting = classes.get(sizeClass);
-        while (!waiting.isEmpty() && waiting.element().account().due(nowNanos)) {
+        while (!waiting.isEmpty() && nowNanos - waiting.element().dueAtNanos() >= 0) {
             Place place = waiting.remove();
             if (places.get(place.account().id()) == place) {
                 return place.account();
