@@ -19,9 +19,9 @@ Those of these five. The load keeps to the windows, and counts a refusal as shed
 ## Test
 
 `BoundedWaitTest` has the same overloads and failovers in simulated time. On a calm host `peak.toml`, `crash.toml`, `flood.toml` and `storm.toml` have each passed once, and on a slower machine `failover.toml`
-and `outage.toml`. There `crash.toml` still had five late outcomes: see [the figures](../../docs/performance.md#on-a-calm-host).
+and `outage.toml`. There `crash.toml` still had five late outcomes: see [the figures](../275-the-figures-of-the-first-release.md#on-a-calm-host).
 
-A later `crash.toml` on the calm host was in time, but failed for [its risk replicas](C2-risk-replicas-fall-behind.md), and shed 6.4 million. Both have been worked on since. On the slower machine three runs of three then [still failed](../../docs/performance.md#with-the-present-admission), with 30, 1 and 1 late outcomes, but with the risk replicas in time.
+A later `crash.toml` on the calm host was in time, but failed for [its risk replicas](C2-risk-replicas-fall-behind.md), and shed 6.4 million. Both have been worked on since. On the slower machine three runs of three then [still failed](../275-the-figures-of-the-first-release.md#with-the-present-admission), with 30, 1 and 1 late outcomes, but with the risk replicas in time.
 
 On a faster machine, 3a99bf5c passed `crash.toml`, `peak.toml`, `flood.toml` and `failover.toml`, once each. In the crash it shed 634,802 of 15 million requests, of which the library refused 118,440, and the worst wait was 1,040 ms.
 

@@ -49,10 +49,10 @@ being behind, and so silent, but we did not measure that.
 ## Test
 
 `KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
-Their looks take no time. `orWhereThereAreNone` and `orOlderThanHalfOfThatWithNoBids` failed until the core found holders, `orOlderThanTheFallTakesToUseUpAMargin` until the roll call, and `evenForAccountsThatFaceEverybody` until its last two changes. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. With that limit, no risk replica was behind in [three runs of the whole workload](../../docs/performance.md#with-the-present-admission).
+Their looks take no time. `orWhereThereAreNone` and `orOlderThanHalfOfThatWithNoBids` failed until the core found holders, `orOlderThanTheFallTakesToUseUpAMargin` until the roll call, and `evenForAccountsThatFaceEverybody` until its last two changes. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. With that limit, no risk replica was behind in [three runs of the whole workload](../275-the-figures-of-the-first-release.md#with-the-present-admission).
 
 `SlowRiskTest.theFasterRiskReplicaKeepsUpWithAnOverload` failed before admission counted the lag, with 2.1 and 2.6 s and rising. It now stays at 0.5 to 1 s. `RiskBehindTest` follows the word from the risk replicas to the desks.
-In a shortened `crash.toml`, from before the limit on looks, the risk replicas were over 2 s behind in all three runs without it, and in neither of two with it ([the figures](../../docs/performance.md#on-a-calm-host)).
+In a shortened `crash.toml`, from before the limit on looks, the risk replicas were over 2 s behind in all three runs without it, and in neither of two with it ([the figures](../275-the-figures-of-the-first-release.md#on-a-calm-host)).
 The outsider's `overload` has since run only on processors that were full before any flood. Queries were answered through all four floods, but six took 2 to 3.7 s and 16 were refused, so P19 is not shown to be gone.
 
 ## Cost
