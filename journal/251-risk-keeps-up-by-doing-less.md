@@ -53,3 +53,5 @@ At the full rate, all of them together took 20.2 s before and 6.5 s after. There
 - We trusted the generated histories to test funding. With the allowance for funding taken out, all 24 still passed, so it now has a case of its own.
 - With 4,096 proposals on their way instead of 1,024, a third of 25,000 deleveraged accounts were closed too little. The role had left the penalty out of what it expected the core to close, so later proposals named holders who had gone.
 - The queue of distressed accounts was rotated in every step, to find those that were due. That was over a quarter of the role's own thread. It is now ordered by when each is due.
+- We expected a quick search to meet the mark of 500 ms. Replayed in venue time, the median lag was 2 ms, but p99 was 1,718 ms. Liquidations empty a book near the mark many times a second, and an account that found it empty rested for up to a second.
+  At one moment 8,000 of 10,000 unhealthy accounts had bids waiting for them. The role now watches those books, and wakes their accounts in turn. Over the first 18 s of the same fall, which include the worst of it, p99 is 252 ms.
