@@ -47,6 +47,9 @@ These add up to less than what the account had to spare. `MarginWatchTest` compa
 
 At the full rate, all of them together took 20.2 s before and 6.5 s after. There are more liquidations because each comes sooner, and so closes less.
 
+`crash.toml` is the hard case, because every account is busy. In the first 20 s of its fall the looks took 5.3 s on that machine, of which 3.2 s was copying accounts for rankings.
+Asking for a ranking only once an account is halfway to being deleveraged made that 2.7 s, and 5.0 s in all. It also halves the time in which the ranking can be made, so we left it out.
+
 ## Wrong guesses
 
 - We blamed the scan, and it was the ranking. The scan was cheap only because it was slow.

@@ -256,14 +256,19 @@ class KeepingUpTest {
     @Test
     void butThoseWhoWaitForBidsAreClosedSoonAfterSomeCome() {
         list(1);
-        int[] sessions = IntStream.range(0, 15_000).map(each -> leveragedLong(BOOK, 100, hedge)).toArray();
+        int[] sessions = IntStream.range(0, 15_000)
+                .map(each -> leveragedLong(BOOK, 100, hedge))
+                .toArray();
         send.index(BOOK, MARK * 94 / 100);
         risk.run(3_000);
 
         venue.order(maker, BOOK, Side.Buy, quantity(WHALE_DOLLARS), core.markPrice(BOOK));
         risk.run(800);
 
-        assertThat(IntStream.of(sessions).filter(session -> core.belowMaintenance(session - 1)).count()).isZero();
+        assertThat(IntStream.of(sessions)
+                        .filter(session -> core.belowMaintenance(session - 1))
+                        .count())
+                .isZero();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package meridian.risk.liquidation;
 
-import meridian.risk.liquidation.Ranking.BookSide;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,6 +11,7 @@ import meridian.core.trading.Liquidations;
 import meridian.core.view.AccountView;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
+import meridian.risk.liquidation.Ranking.BookSide;
 
 /**
  * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest
@@ -46,11 +46,11 @@ final class DistressedAccount {
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
     private long watchNanos;
-private long progressedAtNanos;
-/** Null unless it rests because this side has no order for its largest position. */
-private BookSide emptySide;
+    private long progressedAtNanos;
+    /** Null unless it rests because this side has no order for its largest position. */
+    private BookSide emptySide;
 
-private boolean waitsForBook;
+    private boolean waitsForBook;
     private boolean underReview;
     private int enoughMessages;
     private List<Proposal> last = List.of();
@@ -60,7 +60,7 @@ private boolean waitsForBook;
         this.deleveraging = deleveraging;
         this.id = id;
         this.dueAtNanos = nowNanos;
-this.progressedAtNanos = nowNanos;
+        this.progressedAtNanos = nowNanos;
     }
 
     int id() {
@@ -110,7 +110,7 @@ this.progressedAtNanos = nowNanos;
     /** For a look. Returns what to propose now, in order, which may be nothing. */
     List<Proposal> review(Core core, Distress distress, long nowNanos) {
         AccountView account = core.account(id);
-emptySide = null;
+        emptySide = null;
         if (!last.isEmpty()) {
             if (account.liquidationCount() == last.get(0).liquidationCount()
                     && nowNanos - proposedAtNanos < IGNORED_AFTER_NANOS) {
@@ -140,7 +140,7 @@ emptySide = null;
                     : propose(core, distress, account.liquidationCount(), next, positions, nowNanos);
             return last;
         }
-emptySide = tried.isEmpty() ? sideWithoutOrders(core, account.positions()) : null;
+        emptySide = tried.isEmpty() ? sideWithoutOrders(core, account.positions()) : null;
         dueAtNanos = nowNanos + nextRestNanos(distress);
         startRound();
         return List.of();

@@ -31,7 +31,11 @@ final class EmptyBooks {
 
     private record Waiter(DistressedAccount account, long sinceNanos) {}
 
-    EmptyBooks(Looks looks, Predicate<DistressedAccount> isInDistress, Consumer<DistressedAccount> onWoken, long nowNanos) {
+    EmptyBooks(
+            Looks looks,
+            Predicate<DistressedAccount> isInDistress,
+            Consumer<DistressedAccount> onWoken,
+            long nowNanos) {
         this.looks = looks;
         this.isInDistress = isInDistress;
         this.onWoken = onWoken;
@@ -39,7 +43,9 @@ final class EmptyBooks {
     }
 
     void add(DistressedAccount account, BookSide side) {
-        waiters.computeIfAbsent(side, any -> new PriorityQueue<>((one, other) -> Long.signum(one.sinceNanos() - other.sinceNanos())))
+        waiters.computeIfAbsent(
+                        side,
+                        any -> new PriorityQueue<>((one, other) -> Long.signum(one.sinceNanos() - other.sinceNanos())))
                 .add(new Waiter(account, account.progressedAtNanos()));
         count++;
     }
@@ -55,7 +61,9 @@ final class EmptyBooks {
             waiters.values().removeIf(Queue::isEmpty);
             List<BookSide> sides = List.copyOf(waiters.keySet());
             looks.ask(
-                    core -> sides.stream().filter(side -> core.hasOrdersForLiquidating(side.instrumentId(), -side.sign())).toList(),
+                    core -> sides.stream()
+                            .filter(side -> core.hasOrdersForLiquidating(side.instrumentId(), -side.sign()))
+                            .toList(),
                     this::onRefilled);
         }
     }

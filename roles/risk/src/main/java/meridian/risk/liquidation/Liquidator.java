@@ -50,7 +50,7 @@ public final class Liquidator {
     private final MarginWatch watch;
     private final RollCall rollCall;
     private final DeleveragingQueues deleveraging;
-private final EmptyBooks emptyBooks;
+    private final EmptyBooks emptyBooks;
     private final ReviewQueue urgent = new ReviewQueue();
     private final ReviewQueue others = new ReviewQueue();
     /** In order of arrival. The review queues have seen to the turns, and any precedence here would undo that. */
@@ -82,7 +82,8 @@ private final EmptyBooks emptyBooks;
         Holdings holdings = new Holdings();
         watch = new MarginWatch(looks, holdings, rollCall, this::onDistress, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, new RankingPass(looks, watch));
-emptyBooks = new EmptyBooks(looks, account -> urgent.holds(account) || others.holds(account), this::awaitTurn, nowNanos);
+        emptyBooks = new EmptyBooks(
+                looks, account -> urgent.holds(account) || others.holds(account), this::awaitTurn, nowNanos);
         stepAtNanos = nowNanos;
         currentAtNanos = nowNanos;
     }
@@ -120,9 +121,9 @@ emptyBooks = new EmptyBooks(looks, account -> urgent.holds(account) || others.ho
 
     private void step(boolean current, long nowNanos) {
         watch.step(nowNanos, distressed() > 0);
-if (current) {
-emptyBooks.step(nowNanos, distressed());
-}
+        if (current) {
+            emptyBooks.step(nowNanos, distressed());
+        }
         if (current || ++stepsBehind % STEPS_PER_RANKING_WHILE_BEHIND == 0) {
             deleveraging.step(nowNanos);
         }
@@ -192,13 +193,13 @@ emptyBooks.step(nowNanos, distressed());
 
     private void endReview(DistressedAccount account) {
         account.endReview(emptyBooks);
-awaitTurn(account);
-underReview--;
-}
+        awaitTurn(account);
+        underReview--;
+    }
 
-private void awaitTurn(DistressedAccount account) {
-urgent.awaitTurn(account);
-others.awaitTurn(account);
+    private void awaitTurn(DistressedAccount account) {
+        urgent.awaitTurn(account);
+        others.awaitTurn(account);
     }
 
     private int send() {

@@ -55,8 +55,8 @@ final class ReviewQueue {
         Place place = places.get(account.id());
         if (place != null && place.account() == account && !account.isUnderReview()) {
             Place next = new Place(account, place.sizeClass(), account.dueAtNanos());
-places.put(account.id(), next);
-classes.get(next.sizeClass()).add(next);
+            places.put(account.id(), next);
+            classes.get(next.sizeClass()).add(next);
         }
     }
 
@@ -75,7 +75,7 @@ classes.get(next.sizeClass()).add(next);
 
     /** Returns false if it was not here, or a newer entry has taken its place. */
     boolean remove(DistressedAccount account) {
-boolean here = holds(account);
+        boolean here = holds(account);
         if (here) {
             remove(account.id());
         }
