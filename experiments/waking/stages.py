@@ -52,3 +52,24 @@ def stages(seconds: float, before_the_end: float) -> None:
     print(*(f'{name} {steps[bands[0], i].mean():.0f}/{steps[bands[1], i].mean():.0f}' for i, name in enumerate(names)))
 
 stages(float(sys.argv[1]), 1)
+
+def raft() -> None:
+    """The median time from an entry's stamp to each of its steps, at the leader and at each follower."""
+    pids = {name.split('.')[-2] for name in files if name.startswith('sequencer')}
+    members = [np.concatenate([a for name, a in files.items() if name.split('.')[-2] == pid]) for pid in pids]
+    members = sorted((a[np.argsort(a[:, 0])] for a in members), key=lambda a: -(a[:, 1] == 12).sum())
+    of = lambda member, kind: member[member[:, 1] == kind]
+    entries = of(members[0], 12)
+    entries = entries[len(entries) * 7 // 10:len(entries) * 9 // 10]
+    before = lambda log, time: log[np.searchsorted(log[:, 0], time) - 1, 0]
+    reached = lambda log: log[np.minimum(np.searchsorted(np.maximum.accumulate(log[:, 2]), entries[:, 2]), len(log) - 1), 0]
+    stamps = before(of(members[0], 5), entries[:, 0])
+    median = lambda times: round(np.median(times - stamps) / 1e3)
+    print('period', round(np.diff(stamps).mean() / 1e3), end='')
+    for member in members:
+        steps = {'logged': 12, 'sent': 13, 'synced': 16, 'told': 17, 'applied': 18} if member is members[0] else {'got': 14, 'synced': 16, 'applied': 18}
+        print('; writes', median(before(of(member, 15), reached(of(member, 16)))),
+              *(f'{name} {median(reached(of(member, kind)))}' for name, kind in steps.items()), end='')
+    print()
+
+raft()

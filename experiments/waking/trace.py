@@ -17,6 +17,13 @@ MARKS = [
     ("orders/LiveSession", "if (outcomeId != 0) {", "if (outcomeId != 0) T.order(2, id, outcomeId, Envelope.sequence(message, offset), 0);"),
     ("load/Floor", "boolean timed =", "T.order(10, meridian.harness.traffic.Market.sessionId(trader.number), Envelope.outcomeId(outcome, offset),"
      " lastOutcomeNanos - startNanos - dueNanos, Envelope.timeNanos(outcome, offset));"),
+    ("intake/Intake", "indicesInFlight.addLong(index);", "T.put(12,index,0,0);"),
+    ("consensus/Consensus", "intake.report(", "if (raft.leads()) T.onChange(13,raft.last().index());"),
+    ("raft/Inbox", "long term = Math.max(ratis.term(), guard.floorTerm());", "if (request.getEntriesCount()>0) T.put(14,request.getEntries(request.getEntriesCount()-1).getIndex(),0,0);"),
+    ("raft/RaftMember", "segments.beforeFlush(log);", "T.put(15,0,0,0);"),
+    ("raft/RaftMember", "guard.memory().onSynced(", "T.put(16,index,0,0);"),
+    ("raft/Replicator", "toldOneShort = index;", "T.onChange(17,index);"),
+    ("apply/Applier", "fingerprints.add(", "T.put(18,applied.index(),0,0);"),
     ("traffic/Trader", "final int number;", "public"),
 ]
 
@@ -29,6 +36,6 @@ for name, place, call in MARKS:
 
 # Constants that a system property of the same name can then change.
 for name, constant in [("net/NettyClientNetwork", "CROWD_LINKS"), ("net/NettyClientNetwork", "CROWD_PACE_NANOS"),
-                       ("orders/Intake", "SEND_INTERVAL_NANOS"), ("load/Phases", "SHORTEST_WAIT_NANOS")]:
+                       ("orders/Intake", "SEND_INTERVAL_NANOS"), ("intake/Intake", "HICCUP_NANOS"), ("load/Phases", "SHORTEST_WAIT_NANOS")]:
     (path,) = Path().glob(f"*/*/src/main/**/{name}.java")
     path.write_text(re.sub(f"{constant} = (.*);", rf'{constant} = Integer.getInteger("{constant}", Math.toIntExact(\1));', path.read_text()))
