@@ -48,6 +48,11 @@ def stages(seconds: float, before_the_end: float) -> None:
     steps, total = np.diff(times, axis=1) / 1e3, (times[:, -1] - times[:, 0]) / 1e3
     p = np.percentile(total, [45, 55, 98.5, 99.5])
     bands = [(total >= p[0]) & (total <= p[1]), (total >= p[2]) & (total <= p[3])]
+    plan = os.environ.get('PLAN', '').split(',')
+    for place, design in enumerate(plan if len(plan) > 1 else []):
+        own = (times[:, 0] // 500_000_000 % len(plan) == place) & (times[:, 0] % 500_000_000 > 100_000_000)
+        low, middle, high, tail = np.percentile(total[own], [45, 50, 55, 99])
+        print(f'{design}: p50 {middle:.0f} p99 {tail:.0f} =', *(f'{mean:.0f}' for mean in steps[own & (total >= low) & (total <= high)].mean(axis=0)))
     names = 'read sent stamped committed numbered relayed applied certified desk written client'.split()
     print(*(f'{name} {steps[bands[0], i].mean():.0f}/{steps[bands[1], i].mean():.0f}' for i, name in enumerate(names)))
 

@@ -139,7 +139,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     @Override
     public long idleNanos() {
-        return Math.max(0, Math.min(Connections.STEP_NANOS, intake.nanosUntilSend(connections.nowNanos())));
+        long stepNanos = intake.inFlight() == 0 ? connections.idleStepNanos() : Connections.STEP_NANOS; return Math.max(0, Math.min(stepNanos, intake.nanosUntilSend(connections.nowNanos())));
     }
 
     @Override
