@@ -21,6 +21,9 @@ would answer them differently than their clients were told.
 `MigrationTest` runs the real old release with its own clients, kills it under load, migrates, and lets those clients check what they were told.
 `MigrationFaultsTest` has 15 cases of interrupted or damaged migrations.
 
-`MigrationTest` failed once on a busy machine: after `down` and `up`, an order on a perpetual got `StaleIndex`. The log of that run is lost. A new timeline expires every
-index, and `up` returned without waiting for the price feed until 256551ed, which was merged 27 minutes after the test. That fits the failure.
-Two ways to it remained. `up` did not wait if the feed's process had outlived the nodes, and it waited for a fresh feed, not for a trusted index. It now always waits for both.
+`MigrationTest` failed twice on a busy machine, when the first order after `up` got `StaleIndex`. Even a spot order needs a fresh index if its account has a position.
+
+- The first time it was this release's `up`, and the log is lost. A new timeline expires every index, and `up` returned without waiting for the price feed until 256551ed,
+  which was merged 27 minutes after the test. Two ways to the failure remained: `up` did not wait if the feed's process had outlived the nodes, and it waited for a fresh feed,
+  not for a trusted index. It now always waits for both (`UpAgainTest`).
+- We missed that the old release's `up` never waits, which showed after `--undo`, once its index was over 30 s old. That release cannot change, so the test repeats an order that gets this one rejection.

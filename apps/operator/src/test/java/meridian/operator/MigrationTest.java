@@ -142,7 +142,7 @@ class MigrationTest {
             Files.writeString(file, oldFile);
             new StartRecords(file).forget();
             old.run("up");
-            assertThat(old.run("order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
+            assertThat(old.runOncePriced("order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
             old.run("down");
         }
     }

@@ -43,10 +43,26 @@ final class OldCluster implements AutoCloseable {
     }
 
     String run(Path release, String command) throws IOException {
+        return output(process(release, command));
+    }
+
+    /** The old release's {@code up} does not wait for its price feed, and until that speaks an account with a position can buy nothing. */
+    String runOncePriced(String order) throws IOException {
+        String output;
+        do {
+            Process process =
+                    process(release(), order).redirectErrorStream(true).start();
+            output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        } while (output.contains("rejected: StaleIndex")
+                && !Thread.currentThread().isInterrupted());
+        return output;
+    }
+
+    private ProcessBuilder process(Path release, String command) {
         List<String> words = new ArrayList<>(List.of(release.resolve("meridian").toString()));
         words.addAll(List.of(command.split(" ")));
         words.addAll(List.of("--cluster", directory.toString()));
-        return output(new ProcessBuilder(words));
+        return new ProcessBuilder(words);
     }
 
     private static String output(ProcessBuilder command) throws IOException {

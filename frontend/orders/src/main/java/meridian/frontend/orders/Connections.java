@@ -21,7 +21,7 @@ final class Connections {
 
     private static final int FEW = 256;
 
-/** Room for all of a dead front end's clients, but not for strangers to use up the process's files. */
+    /** Room for all of a dead front end's clients, but not for strangers to use up the process's files. */
     private static final int MAX_NEWCOMERS = 8_192;
 
     /** So that an operator's login is not displaced by the next trader who looks for a place. */
@@ -198,9 +198,11 @@ final class Connections {
     }
 
     /** How long a desk with no request to look after may leave between steps, which stay small. */
-long idleStepNanos() { return all.isEmpty() ? ROUND_NANOS / 2 : all.size() < FEW ? ROUND_NANOS / 5 : STEP_NANOS; }
+    long idleStepNanos() {
+        return all.isEmpty() ? ROUND_NANOS / 2 : all.size() < FEW ? ROUND_NANOS / 5 : STEP_NANOS;
+    }
 
-void step(Consumer<Connection> visitor) {
+    void step(Consumer<Connection> visitor) {
         long leftNanos = Math.max(0, roundNanos + ROUND_NANOS - nowNanos);
         int mayRemain = (int) (roundSize * leftNanos / ROUND_NANOS);
         // In a loop this short, the cache misses of the coming visits overlap (journal/068).

@@ -139,7 +139,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     @Override
     public long idleNanos() {
-        long stepNanos = intake.inFlight() == 0 ? connections.idleStepNanos() : Connections.STEP_NANOS; return Math.max(0, Math.min(stepNanos, intake.nanosUntilSend(connections.nowNanos())));
+        long stepNanos = intake.inFlight() == 0 ? connections.idleStepNanos() : Connections.STEP_NANOS;
+        return Math.max(0, Math.min(stepNanos, intake.nanosUntilSend(connections.nowNanos())));
     }
 
     @Override
