@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""Puts a line that prints the time at each step of a failover into the sources below the current directory."""
+
+import re
+from pathlib import Path
+
+# The file, the text that the mark follows, the step's name, and a condition.
+MARKS = [
+    ("Disablings", r"long beganNanos = RunClock.now\(\);", '"FAULT:" + fault.action()', "true"),
+    ("fault/*Changes", r"boolean asked = true;", '"FAULT:TRANSFER"', "true"),
+    ("Leadership", r"long timeoutMillis = [^;]*;", '"urges"', "true"),
+    ("LeaderWatch", r"leaderless = lost;", '"lost"', "lost"),
+    ("Election", r"void standAtOnce\(\) \{", '"stands"', "true"),
+    ("Election", r"urgedRound = begin\(true\);", '"saved"', "true"),
+    ("raft/Inbox", r"private void onVote\([^{]*\{", '"asked"', "true"),
+    ("raft/Inbox", r"RequestVoteReplyProto reply = withDeclaredEnd[^;]*;", '"voted"', "true"),
+    ("Election", r"\} else if \(round.binding\(\)\) \{", '"won"', "true"),
+    ("Election", r"RatisInternals.lead\(division\);", '"leads"', "true"),
+    ("Replicator", r"probing = false;", '"probed"', "true"),
+    ("RaftMember", r"if \(syncedTerm != open.term\(\)[^{]*\{", '"synced"', "LogReads.term(open.log(), index) > syncedTerm"),
+    ("Hooks", r"void notifyLeaderReady\(\) \{", '"ready"', "true"),
+    ("sequencer/intake/Intake", r"private void changeReign\([^{]*\{", '"reign"', "leadingTerm > 0"),
+    ("SequencerClient", r"outbox.rewind\(\);", '"resent"', "frontEnd"),
+    ("Applier", r"private void forceOncePerTerm\(long term\) \{", '"applied"', "term != forcedTerm"),
+    (
+        "ReplicaPair",
+        r"\n(?= *advancedNanos = position > before)",
+        '"output"',
+        "role == NodeRole.GATEWAY && position > before && clock.nanoTime() - advancedNanos > 8_000_000",
+    ),
+]
+
+for name, place, step, condition in MARKS:
+    (file,) = [found for found in Path().glob(f"*/*/src/main/**/{name}.java") if found.parts[0] != "experiments"]
+    mark = f'if ({condition}) {{ System.err.println(String.join(" ", "STEP", Long.toString(System.currentTimeMillis()), {step})); }}'
+    text, count = re.subn(place, r"\g<0>" + mark, file.read_text(), count=1)
+    if not count:
+        print(f"no place for {step} in {file}")
+    file.write_text(text)
