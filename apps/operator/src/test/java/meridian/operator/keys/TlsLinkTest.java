@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -36,6 +37,7 @@ class TlsLinkTest {
     private Network firmsNetwork;
 
     @BeforeEach
+    @Timeout(60)
     void connect(@TempDir Path directory) {
         ClusterConfig cluster =
                 new ClusterLayout(directory).nodes(NodeRole.RELAY, 1).withKeys().build();
@@ -80,6 +82,18 @@ class TlsLinkTest {
 
         pollUntil(() -> venue.heard.contains("close"));
         assertThat(venue.heard).containsExactly("rejected", "close");
+    }
+
+    @Test
+    void everyHandshakeOfACrowdEnds() {
+        List<End> crowd = Stream.generate(End::new).limit(500).toList();
+        for (End caller : crowd) {
+            venue.link = null;
+            firmsNetwork.connect(firm.link.remoteAddress(), Wire.RAW, caller);
+            pollUntil(() -> (caller.link != null && venue.link != null) || !caller.heard.isEmpty());
+        }
+
+        assertThat(crowd).allMatch(caller -> caller.heard.isEmpty());
     }
 
     private void pollUntil(BooleanSupplier done) {

@@ -1,6 +1,5 @@
 package meridian.platform.net;
 
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.nio.file.Files;
@@ -39,7 +38,7 @@ public final class ClusterTls {
         if (Files.exists(operator.privateKey())) {
             builder.keyManager(privateKey(operator), certificate(operator));
         }
-        return ((JdkSslContext) Tls.build(builder)).context();
+        return Tls.forAdminPorts(builder).context();
     }
 
     /** Nothing if this machine lacks the certificate. */

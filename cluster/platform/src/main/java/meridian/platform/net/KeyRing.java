@@ -1,6 +1,7 @@
 package meridian.platform.net;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ record KeyRing(
         SslContext connecting,
         SslContext acceptingPeers,
         SslContext acceptingClients,
+        JdkSslContext connectingToAdminPorts,
         SslContext acceptingAtAdminPort,
         List<X509Certificate> nodeAuthorities,
         List<X509Certificate> operatorAuthorities,
@@ -42,17 +44,19 @@ record KeyRing(
         Optional<X509Certificate> signer = nodes.stream()
                 .filter(authority -> authority.getSubjectX500Principal().equals(own.getIssuerX500Principal()))
                 .findFirst();
+        SslContextBuilder connecting = SslContextBuilder.forClient()
+                .endpointIdentificationAlgorithm("HTTPS")
+                .trustManager(nodes)
+                .keyManager(key, own);
         return new KeyRing(
-                Tls.build(SslContextBuilder.forClient()
-                        .endpointIdentificationAlgorithm("HTTPS")
-                        .trustManager(nodes)
-                        .keyManager(key, own)),
-                Tls.build(SslContextBuilder.forServer(key, own)
+                Tls.forLinks(connecting),
+                Tls.forLinks(SslContextBuilder.forServer(key, own)
                         .trustManager(nodes)
                         .clientAuth(ClientAuth.REQUIRE)),
-                Tls.build(SslContextBuilder.forServer(key, own)),
+                Tls.forLinks(SslContextBuilder.forServer(key, own)),
+                Tls.forAdminPorts(connecting),
                 // Anybody may ask whether a node is ready.
-                Tls.build(SslContextBuilder.forServer(key, own)
+                Tls.forAdminPorts(SslContextBuilder.forServer(key, own)
                         .trustManager(Stream.concat(operators.stream(), nodes.stream())
                                 .toList())
                         .clientAuth(ClientAuth.OPTIONAL)),

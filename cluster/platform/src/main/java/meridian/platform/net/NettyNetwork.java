@@ -1,10 +1,8 @@
 package meridian.platform.net;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -126,8 +124,14 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
 
     private record CountedArrival(PortLimits port, Newcomers.Place place) implements Arrival {
         @Override
-        public ChannelHandler handshake(SslContext context, BooleanSupplier paused) {
-            return TlsAcceptor.of(context, place, paused);
+        public Runnable submit(Runnable handshakeStep) {
+            place.reach(Newcomers.Stage.WAITING);
+            return place.submit(handshakeStep);
+        }
+
+        @Override
+        public void onAnswered() {
+            place.reach(Newcomers.Stage.ANSWERED);
         }
 
         @Override

@@ -1,6 +1,5 @@
 package meridian.platform.net;
 
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,7 +82,7 @@ public final class NodeKeys {
 
     /** For asking other nodes' admin ports in this node's name. */
     public SSLSocketFactory forOthersAdminPorts() {
-        return ((JdkSslContext) trust.connecting()).context().getSocketFactory();
+        return trust.ring().connectingToAdminPorts().context().getSocketFactory();
     }
 
     /** @param caller null if it has shown no certificate */

@@ -33,9 +33,7 @@ final class TlsAcceptor extends ChannelDuplexHandler {
 
     static TlsAcceptor of(SslContext context, Newcomers.Place place, BooleanSupplier paused) {
         return new TlsAcceptor(
-                threads -> Tls.closingPromptly(new RationedTls(context.newEngine(Buffers.ALLOCATOR), threads)),
-                place,
-                paused);
+                threads -> new RationedTls(context.newEngine(Buffers.ALLOCATOR), threads), place, paused);
     }
 
     @Override

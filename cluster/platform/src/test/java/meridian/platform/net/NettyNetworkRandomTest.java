@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,8 +57,18 @@ class NettyNetworkRandomTest {
     @ParameterizedTest
     @MethodSource("runs")
     void everyEndHearsExactlyWhatItsPeerSaid(Transport transport, long seed) {
+        play(transport, Tls.NONE, seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("runs")
+    void andSoUnderTlsWithEitherEngine(Transport transport, long seed, @TempDir Path directory) throws Exception {
+        play(transport, SelfSigned.tls(directory, seed % 2 == 0 ? Tls::forLinks : Tls::forAdminPorts), seed);
+    }
+
+    private void play(Transport transport, Tls tls, long seed) {
         random = new Random(seed);
-        connectEverybody(transport);
+        connectEverybody(transport, tls);
         ends.subList(0, 2).forEach(End::fillTheSocket);
 
         atRandom = true;
@@ -76,9 +88,9 @@ class NettyNetworkRandomTest {
         pollUntil(() -> ends.stream().allMatch(end -> end.closeHeard));
     }
 
-    private void connectEverybody(Transport transport) {
+    private void connectEverybody(Transport transport, Tls tls) {
         for (int count = 0; count < 3; count++) {
-            networks.add(new NettyNetwork(transport, Tls.NONE, () -> false, same -> same, any -> false));
+            networks.add(new NettyNetwork(transport, tls, () -> false, same -> same, any -> false));
         }
         List<NettyNetwork> listening = networks.subList(0, 2);
         listening.forEach(network -> network.listenWithOthers(address, Wire.PEER, new Handler(network, Wire.PEER)));
@@ -133,7 +145,7 @@ class NettyNetworkRandomTest {
         public void onOpen(Link link) {
             ends.add(new End(network, wire, link));
             link.attach(ends.get(ends.size() - 1));
-            if (wire == Wire.RAW) { // It poses as a node, so it must greet like one.
+            if (wire == Wire.RAW && !network.isEncrypted()) { // It poses as a node, so it must greet like one.
                 link.send(new UnsafeBuffer(prefix(0)), 0, Integer.BYTES);
                 link.flush();
             }

@@ -1,13 +1,11 @@
 package meridian.platform.net;
 
-import io.netty.channel.ChannelHandler;
-import io.netty.handler.ssl.SslContext;
-import java.util.function.BooleanSupplier;
-
 /** What an accepted link tells the port that counts it. The limits themselves are the server's business. */
 interface Arrival {
-    /** The handler that answers the caller's TLS handshake. */
-    ChannelHandler handshake(SslContext context, BooleanSupplier paused);
+    /** Has a step of the caller's TLS handshake done on another thread, in its turn. Returns what withdraws it, if it has not begun. */
+    Runnable submit(Runnable handshakeStep);
+
+    void onAnswered();
 
     /** The link waits for its handshake no longer: it has made it, or has ended. */
     void leave();

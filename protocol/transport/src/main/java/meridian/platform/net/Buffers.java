@@ -2,6 +2,8 @@ package meridian.platform.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -23,6 +25,8 @@ final class Buffers {
     private final CRC32C checksum = new CRC32C();
     private int smallCount;
     private ByteBuf forReading;
+    private ByteBuf forDecrypting;
+    private ByteBuf forEncrypting;
 
     /** Not so where the JVM denies Netty its unchecked access to memory. */
     static boolean haveAddresses() {
@@ -55,6 +59,22 @@ final class Buffers {
         return forReading;
     }
 
+    /** Emptied at each call. */
+    ByteBuf forDecrypting() {
+        if (forDecrypting == null) {
+            forDecrypting = ALLOCATOR.directBuffer();
+        }
+        return forDecrypting.clear();
+    }
+
+    /** Emptied at each call. */
+    ByteBuf forEncrypting() {
+        if (forEncrypting == null) {
+            forEncrypting = ALLOCATOR.directBuffer();
+        }
+        return forEncrypting.clear();
+    }
+
     CRC32C checksum() {
         return checksum;
     }
@@ -71,8 +91,8 @@ final class Buffers {
         while (smallCount > 0) {
             small[--smallCount].release();
         }
-        if (forReading != null) {
-            forReading.release();
-        }
+        Stream.of(forReading, forDecrypting, forEncrypting)
+                .filter(Objects::nonNull)
+                .forEach(ByteBuf::release);
     }
 }

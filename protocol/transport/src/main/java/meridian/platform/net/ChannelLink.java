@@ -11,36 +11,17 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FileRegion;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.handler.ssl.SslCloseCompletionEvent;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AbstractReferenceCounted;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.WritableByteChannel;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 
-/** A link on a Netty channel: for TLS, and for systems without epoll. */
+/** A link on a Netty channel, for systems without epoll. */
 final class ChannelLink extends FramedLink {
-    private static final RecvByteBufAllocator READ_SIZES = new AdaptiveRecvByteBufAllocator(
-                    1024, 2048, Buffers.LARGEST_READ_BYTES)
-            .maxMessagesPerRead(NettyClientNetwork.READS_PER_POLL);
-    /** A TLS record costs about as much with one byte in it as with a request, so a poll takes few of one client's. */
-    private static final RecvByteBufAllocator READ_SIZES_FROM_TLS_CLIENTS =
-            new AdaptiveRecvByteBufAllocator(1024, 2048, 8 << 10).maxMessagesPerRead(NettyClientNetwork.READS_PER_POLL);
-
     private final Transport transport;
-    private final Tls tls;
-    private final InetSocketAddress port;
+
     private Channel channel;
-    private X509Certificate peerCertificate;
-    private int peerId = UNPROVEN;
-    private boolean damaged;
     /** In every {@link WaitingBatch}, whose size Netty does not count. */
     private long waitingBytes;
 
@@ -51,18 +32,13 @@ final class ChannelLink extends FramedLink {
             InetSocketAddress port,
             InetSocketAddress remoteAddress,
             boolean accepted) {
-        super(network, wire, handler, remoteAddress, accepted);
+        super(network, wire, handler, port, remoteAddress, accepted);
         transport = network.transport();
-        tls = network.tls();
-        this.port = port;
     }
 
     @Override
     void takeOver(Channel accepted) {
-        if (tls.isOn()) {
-            accepted.pipeline().addLast(arrival().handshake(tls.accepting(wire), this::isPaused));
-        }
-        equip(accepted, tls.isOn() && wire != Wire.PEER ? READ_SIZES_FROM_TLS_CLIENTS : READ_SIZES);
+        equip(accepted);
         EventLoopGroup group = network.loop();
         group.register(accepted);
     }
@@ -84,10 +60,7 @@ final class ChannelLink extends FramedLink {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel opened) {
-                        if (tls.isOn()) {
-                            tls.secure(opened, remoteAddress(), wire);
-                        }
-                        equip(opened, READ_SIZES);
+                        equip(opened);
                     }
                 })
                 .connect(address)
@@ -98,7 +71,9 @@ final class ChannelLink extends FramedLink {
                 });
     }
 
-    private void equip(Channel opened, RecvByteBufAllocator readSizes) {
+    private void equip(Channel opened) {
+        var readSizes = new AdaptiveRecvByteBufAllocator(1024, 2048, largestReadBytes())
+                .maxMessagesPerRead(NettyClientNetwork.READS_PER_POLL);
         opened.config().setOption(ChannelOption.TCP_NODELAY, true);
         opened.config().setAutoClose(!hearsPeerOut());
         opened.config().setAllocator(Buffers.ALLOCATOR).setRecvByteBufAllocator(readSizes);
@@ -109,12 +84,8 @@ final class ChannelLink extends FramedLink {
     void queue(ByteBuf sealed) {
         if (wire == Wire.PEER) {
             channel.write(sealed, channel.voidPromise());
-        } else if (!tls.isOn()) {
-            write(new WaitingBatch(sealed));
-        } else if (isSound(sealed)) {
-            write(sealed); // It is encrypted at the next flush, and the client checks it from there on.
         } else {
-            sealed.release();
+            write(new WaitingBatch(sealed));
         }
     }
 
@@ -126,18 +97,6 @@ final class ChannelLink extends FramedLink {
     /** A clearing firm's last words matter, so a write that fails ends only this side's half of the connection. */
     private boolean hearsPeerOut() {
         return accepted && wire == Wire.RAW;
-    }
-
-    private boolean isSound(ByteBuf sealed) {
-        try {
-            if (!damaged) {
-                checkSeal(sealed);
-            }
-        } catch (IOException e) {
-            damaged = true;
-            channel.eventLoop().execute(() -> end(e));
-        }
-        return !damaged;
     }
 
     @Override
@@ -170,59 +129,9 @@ final class ChannelLink extends FramedLink {
 
     @Override
     void closeSocket() {
-        if (channel != null && isNewcomer()) {
-            Tls.drop(channel);
-        } else if (channel != null) {
+        if (channel != null) {
             channel.close();
         }
-    }
-
-    @Override
-    public int peerId() {
-        return peerId;
-    }
-
-    @Override
-    public boolean isHandshaking() {
-        SslHandler handler = channel == null ? null : channel.pipeline().get(SslHandler.class);
-        return handler != null
-                && channel.isActive()
-                && !handler.handshakeFuture().isDone();
-    }
-
-    private void onSecured() {
-        if (wire == Wire.PEER) {
-            try {
-                SSLSession session =
-                        channel.pipeline().get(SslHandler.class).engine().getSession();
-                peerCertificate = (X509Certificate) session.getPeerCertificates()[0];
-                checkPeer();
-                if (hasRetiredKey()) {
-                    close(RetiredLinks.REASON);
-                }
-            } catch (SSLPeerUnverifiedException e) {
-                close("it has no key");
-            }
-        }
-        if (!hasEnded()) {
-            onConnected();
-        }
-    }
-
-    @Override
-    void checkPeer() {
-        try {
-            if (peerCertificate != null) {
-                peerId = tls.trust().identify(peerCertificate, port, accepted);
-            }
-        } catch (CertificateException refusal) {
-            close(refusal.getMessage());
-        }
-    }
-
-    @Override
-    boolean hasRetiredKey() {
-        return peerCertificate != null && !tls.trust().trustsSignerOf(peerCertificate);
     }
 
     /** Netty writes a buffer by itself whenever the socket has room, but calls a region each time, which can check it first. */
@@ -301,22 +210,7 @@ final class ChannelLink extends FramedLink {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            if (!tls.isOn()) {
-                onConnected();
-            }
-        }
-
-        @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof SslHandshakeCompletionEvent handshake) {
-                if (handshake.isSuccess()) {
-                    onSecured();
-                } else {
-                    end("TLS failed: " + handshake.cause().getMessage());
-                }
-            } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
-                end("closed by the peer"); // It may keep its socket open for the answer, and Netty would too.
-            }
+            onConnected();
         }
 
         @Override

@@ -24,6 +24,9 @@ abstract class FramedLink implements Link {
     /** A paused socket is read only once its peer has gone. A client must not leave the kernel's megabytes to be copied and kept. */
     private static final int MOST_KEPT_BYTES = 256 << 10;
 
+    /** A TLS record costs about as much with one byte in it as with a request, so a poll takes few of one client's. */
+    private static final int LARGEST_READ_FROM_TLS_CLIENTS = 8 << 10;
+
     final NettyClientNetwork network;
     final Wire wire;
 
@@ -31,6 +34,9 @@ abstract class FramedLink implements Link {
     private final InetSocketAddress remoteAddress;
     final boolean accepted;
     private final long createdNanos = System.nanoTime();
+
+    /** Null without TLS. */
+    private final TlsLayer tls;
 
     /** Null between nodes, whose frames have checksums of their own. */
     private final BatchSeal seal;
@@ -71,6 +77,7 @@ abstract class FramedLink implements Link {
             NettyClientNetwork network,
             Wire wire,
             LinkHandler handler,
+            InetSocketAddress port,
             InetSocketAddress remoteAddress,
             boolean accepted) {
         this.network = network;
@@ -78,6 +85,7 @@ abstract class FramedLink implements Link {
         this.handler = handler;
         this.remoteAddress = remoteAddress;
         this.accepted = accepted;
+        tls = network.tls().isOn() ? new TlsLayer(this, port) : null;
         seal = wire == Wire.PEER ? null : new BatchSeal(network.buffers().checksum());
         readAhead = accepted && wire == Wire.SOUP ? new ReadAhead(network.readAheadBudget()) : null;
         needsSums = wire == Wire.SOUP && !network.tls().isOn();
@@ -109,10 +117,30 @@ abstract class FramedLink implements Link {
     abstract void onPauseChanged();
 
     /** Ends a link to a node whose key does not count, or does so no longer. */
-    void checkPeer() {}
+    final void checkPeer() {
+        if (tls != null) {
+            tls.checkPeer();
+        }
+    }
 
-    boolean hasRetiredKey() {
-        return false;
+    final boolean hasRetiredKey() {
+        return tls != null && tls.hasRetiredKey();
+    }
+
+    @Override
+    public final int peerId() {
+        return tls == null ? UNPROVEN : tls.peerId();
+    }
+
+    @Override
+    public final boolean isHandshaking() {
+        return tls != null && tls.isHandshaking();
+    }
+
+    final int largestReadBytes() {
+        return tls != null && accepted && wire != Wire.PEER
+                ? LARGEST_READ_FROM_TLS_CLIENTS
+                : Buffers.LARGEST_READ_BYTES;
     }
 
     /** Drops whatever is still queued. It may be called twice, or before there is a socket. */
@@ -149,6 +177,7 @@ abstract class FramedLink implements Link {
         }
         if (batch != null && batch.readableBytes() + bytes > LARGEST_BATCH_BYTES) {
             sealBatch();
+            return makeRoom(bytes); // That may have ended the link.
         }
         int needed = bytes + BatchSeal.BYTES + (sums == null ? 0 : 2 * PacketSums.BYTES);
         if (batch == null) {
@@ -188,12 +217,28 @@ abstract class FramedLink implements Link {
         if (seal != null) {
             seal.putOn(sealed);
         }
-        queue(sealed);
+        try {
+            if (tls != null) {
+                encrypt(sealed);
+            }
+            queue(sealed);
+        } catch (IOException e) {
+            sealed.release();
+            end(e);
+        }
+    }
+
+    /** The peer checks it from here on. */
+    private void encrypt(ByteBuf sealed) throws IOException {
+        if (seal != null) {
+            seal.check(sealed);
+        }
+        tls.encrypt(sealed);
     }
 
     /** Throws if the batch has changed since it was filled. Neither it nor anything after it may then be written. */
     final void checkSeal(ByteBuf sealed) throws IOException {
-        if (seal != null) {
+        if (seal != null && tls == null) {
             seal.check(sealed);
         }
     }
@@ -307,7 +352,7 @@ abstract class FramedLink implements Link {
     }
 
     final boolean isPaused() {
-        return socketPaused;
+        return socketPaused || (tls != null && tls.wantsAPause());
     }
 
     final boolean hasEnded() {
@@ -319,16 +364,20 @@ abstract class FramedLink implements Link {
         arrival = counted;
     }
 
-    final boolean isNewcomer() {
-        return arrival != null && !connected;
-    }
-
     final Arrival arrival() {
         return arrival;
     }
 
-    /** Nodes without TLS greet each other with an empty frame, which tells a peer with nothing to say from an idle socket. */
     final void onConnected() {
+        if (tls == null) {
+            onEstablished();
+        } else {
+            tls.onConnected();
+        }
+    }
+
+    /** Nodes without TLS greet each other with an empty frame, which tells a peer with nothing to say from an idle socket. */
+    final void onEstablished() {
         boolean greets = wire == Wire.PEER && !network.tls().isOn();
         if (greets && accepted) {
             awaitsGreeting = true;
@@ -369,6 +418,14 @@ abstract class FramedLink implements Link {
 
     /** The bytes are only lent. Whole frames go to the handler where they lie, and the rest is copied. */
     final void onBytes(ByteBuf bytes) {
+        if (tls == null) {
+            onPlainBytes(bytes);
+        } else {
+            tls.onBytes(bytes);
+        }
+    }
+
+    final void onPlainBytes(ByteBuf bytes) {
         if (closedLocally || closeReported) {
             return;
         }
@@ -427,6 +484,9 @@ abstract class FramedLink implements Link {
             writeAll();
         }
         if (endReason != null) {
+            if (tls != null) {
+                tls.sayGoodbye();
+            }
             closeSocket();
         }
     }
@@ -521,6 +581,9 @@ abstract class FramedLink implements Link {
         if (batch != null) {
             batch.release();
             batch = null;
+        }
+        if (tls != null) {
+            tls.release();
         }
         closeSocket();
     }

@@ -95,7 +95,7 @@ public class NettyClientNetwork implements ClientNetwork {
         this.transport = transport;
         this.isolated = isolated;
         this.loop = new ManualIoEventLoop(null, transport.ioHandlers());
-        usesPlainSockets = transport == Transport.EPOLL && !tls.isOn() && Buffers.haveAddresses();
+        usesPlainSockets = transport == Transport.EPOLL && Buffers.haveAddresses();
     }
 
     /** Any thread can poll, but Netty's buffer caches are fastest on one of these. */
@@ -276,13 +276,18 @@ public class NettyClientNetwork implements ClientNetwork {
     public void wakeUp() {
         // Netty's own wakeup() is lost unless the loop is waiting at that moment. A queued task is not.
         if (!wakeUpQueued.get() && wakeUpQueued.compareAndSet(false, true)) {
-            synchronized (wakeUpTask) {
-                if (!closed) {
-                    loop.execute(wakeUpTask);
-                }
-            }
+            post(wakeUpTask);
             if (parked) {
                 LockSupport.unpark(owner);
+            }
+        }
+    }
+
+    /** From any thread. The task runs inside a poll, unless the network closes first. */
+    void post(Runnable task) {
+        synchronized (wakeUpTask) {
+            if (!closed) {
+                loop.execute(task);
             }
         }
     }
@@ -332,7 +337,7 @@ public class NettyClientNetwork implements ClientNetwork {
     FramedLink newLink(
             Wire wire, LinkHandler handler, InetSocketAddress port, InetSocketAddress remoteAddress, boolean accepted) {
         FramedLink link = usesPlainSockets
-                ? new SocketLink(this, wire, handler, remoteAddress, accepted)
+                ? new SocketLink(this, wire, handler, port, remoteAddress, accepted)
                 : new ChannelLink(this, wire, handler, port, remoteAddress, accepted);
         links.add(link);
         return link;

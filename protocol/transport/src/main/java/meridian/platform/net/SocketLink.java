@@ -44,9 +44,10 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
             NettyClientNetwork network,
             Wire wire,
             LinkHandler handler,
+            InetSocketAddress port,
             InetSocketAddress remoteAddress,
             boolean accepted) {
-        super(network, wire, handler, remoteAddress, accepted);
+        super(network, wire, handler, port, remoteAddress, accepted);
     }
 
     @Override
@@ -143,13 +144,13 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
         for (int reads = 0;
                 reads < NettyClientNetwork.READS_PER_POLL && !hasEnded() && (peerIsGone || !isPaused());
                 reads++) {
-            int length = socket.recvAddress(bytes.memoryAddress(), 0, Buffers.LARGEST_READ_BYTES);
+            int length = socket.recvAddress(bytes.memoryAddress(), 0, largestReadBytes());
             if (length < 0) {
                 end("closed by the peer");
             } else if (length > 0) {
                 onBytes(bytes.setIndex(0, length));
             }
-            if (length < Buffers.LARGEST_READ_BYTES && !peerIsGone) {
+            if (length < largestReadBytes() && !peerIsGone) {
                 return;
             }
         }

@@ -1,16 +1,17 @@
 package meridian.platform.net;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /** Whom a network trusts, and who it claims to be. */
@@ -26,8 +27,6 @@ public final class Tls {
     /** A client's handshake may wait behind thousands, at both ends. Giving it up would waste what has been done, and add another. */
     static final long CLIENT_HANDSHAKE_MILLIS = 30_000;
 
-    private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 100;
-
     private final Supplier<? extends Trust> trust;
 
     Tls(Supplier<? extends Trust> trust) {
@@ -36,7 +35,7 @@ public final class Tls {
 
     /** For a client, which checks the venue's certificate and proves itself with a password. */
     public static Tls trusting(Path nodeAuthorityCertificate) {
-        SslContext connecting = build(client(nodeAuthorityCertificate.toFile()));
+        SslContext connecting = forLinks(client(nodeAuthorityCertificate.toFile()));
         Trust fixed = () -> connecting;
         return new Tls(() -> fixed);
     }
@@ -61,33 +60,30 @@ public final class Tls {
         return trust.get();
     }
 
-    /** Handshakes do their arithmetic on other threads, so that a wave of logins does not hold up orders. */
-    void secure(Channel dialling, InetSocketAddress address, Wire wire) {
-        SslHandler handler = trust().connecting()
-                .newHandler(Buffers.ALLOCATOR, address.getHostString(), address.getPort(), ForkJoinPool.commonPool());
-        if (wire != Wire.PEER) {
-            handler.setHandshakeTimeoutMillis(CLIENT_HANDSHAKE_MILLIS);
-            dialling.pipeline().addLast(new ClientHello(handler.engine(), ForkJoinPool.commonPool()));
-        }
-        dialling.pipeline().addLast(closingPromptly(handler));
-    }
-
-    SslContext accepting(Wire wire) {
-        return trust().accepting(wire);
-    }
-
-    static SslHandler closingPromptly(SslHandler handler) {
-        handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
-        return handler;
+    /** For any thread. */
+    SSLEngine newEngine(FramedLink link) {
+        InetSocketAddress peer = link.remoteAddress();
+        return link.accepted
+                ? trust().accepting(link.wire).newEngine(Buffers.ALLOCATOR)
+                : trust().connecting().newEngine(Buffers.ALLOCATOR, peer.getHostString(), peer.getPort());
     }
 
     static SslContextBuilder client(File authority) {
         return SslContextBuilder.forClient().trustManager(authority).endpointIdentificationAlgorithm("HTTPS");
     }
 
-    static SslContext build(SslContextBuilder builder) {
+    /** BoringSSL is several times cheaper, but we ship it for Linux on x86-64 only. */
+    static SslContext forLinks(SslContextBuilder builder) {
+        return build(builder, OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK);
+    }
+
+    static JdkSslContext forAdminPorts(SslContextBuilder builder) {
+        return (JdkSslContext) build(builder, SslProvider.JDK);
+    }
+
+    private static SslContext build(SslContextBuilder builder, SslProvider provider) {
         try {
-            return builder.sslProvider(SslProvider.JDK).protocols("TLSv1.3").build();
+            return builder.sslProvider(provider).protocols("TLSv1.3").build();
         } catch (SSLException e) {
             throw new UncheckedIOException("cannot use the keys: " + e.getMessage(), e);
         }
