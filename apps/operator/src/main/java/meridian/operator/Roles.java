@@ -1,7 +1,6 @@
 package meridian.operator;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +21,6 @@ import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
 import meridian.risk.Risk;
 import meridian.sequencer.Sequencer;
-import meridian.sequencer.rejoin.BootMemory;
 import meridian.stream.ingress.DiskReporter;
 import meridian.stream.relay.Relay;
 
@@ -46,7 +44,7 @@ public final class Roles {
         }
         switch (role) {
             case SEQUENCER -> {
-                Sequencer.start(node, newCluster, BootMemory.in(Path.of("/dev/shm"), node));
+                Sequencer.startAsProcess(node, newCluster);
                 SequencerWarmUp.start(node, newCluster);
             }
             case RELAY -> Relay.start(node);

@@ -1,7 +1,12 @@
 package meridian.sequencer;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.sequencer.apply.Applied;
 import meridian.sequencer.apply.Applier;
@@ -9,6 +14,7 @@ import meridian.sequencer.apply.CheckpointExchange;
 import meridian.sequencer.apply.CheckpointFile;
 import meridian.sequencer.apply.Fingerprints;
 import meridian.sequencer.consensus.Consensus;
+import meridian.sequencer.peer.DeathNotices;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
@@ -35,6 +41,16 @@ public final class Sequencer {
 
     /** The same, for a member that need not wait for its peers when only its process has been restarted. */
     public static void start(Node node, boolean newCluster, BootMemory memory) throws IOException {
+        start(node, newCluster, memory, false);
+    }
+
+    /** The same, for a member that dies with its process. */
+    public static void startAsProcess(Node node, boolean newCluster) throws IOException {
+        start(node, newCluster, BootMemory.in(Path.of("/dev/shm"), node), true);
+    }
+
+    private static void start(Node node, boolean newCluster, BootMemory memory, boolean ownsProcess)
+            throws IOException {
         Network consensusNetwork = node.newNetwork();
         Network streamNetwork = node.newNetwork();
         StreamLog stream = StreamLog.open(node);
@@ -46,6 +62,9 @@ public final class Sequencer {
                 node,
                 consensusNetwork,
                 memory.recalled().map(BootMemory.Promises::life).orElse(Lives.NO_LIFE));
+        if (ownsProcess) {
+            exchangeDeathNotices(node, peers);
+        }
         RaftMember raft = new RaftMember(
                 node,
                 peers,
@@ -69,5 +88,15 @@ public final class Sequencer {
                 consensus.leadership().stepAside("it is stopping");
             }
         });
+    }
+
+    private static void exchangeDeathNotices(Node node, Peers peers) {
+        List<InetSocketAddress> others = node.cluster().nodes(NodeRole.SEQUENCER).stream()
+                .filter(sequencer -> sequencer.id() != node.config().id())
+                .map(NodeConfig::extraAddress)
+                .toList();
+        DeathNotices notices = new DeathNotices(node.config().extraAddress(), others, peers::onDeathNotice);
+        node.onStop(notices);
+        peers.roll().deathNoticeIs(notices.secret());
     }
 }

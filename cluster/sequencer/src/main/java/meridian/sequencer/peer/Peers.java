@@ -113,6 +113,24 @@ public final class Peers implements LinkHandler {
         }
     }
 
+    /** From any thread. The links of the peer whose secret this is end as if its sockets had closed. */
+    public void onDeathNotice(long secret) {
+        roll.takeDeathNotice(secret).ifPresent(id -> post(() -> hangUpOn(id)));
+    }
+
+    private void hangUpOn(int id) {
+        for (Link link : incoming) {
+            if (Roll.isFrom(id, link)) {
+                link.close();
+            }
+        }
+        for (Peer peer : all) {
+            if (peer.id() == id) {
+                peer.hangUp("it has died");
+            }
+        }
+    }
+
     /** Ends every conversation, so that nothing said before can be mistaken for something said after. */
     public void hangUpAll() {
         incoming.forEach(Link::close);

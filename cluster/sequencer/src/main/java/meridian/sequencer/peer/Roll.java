@@ -4,6 +4,8 @@ import static meridian.sequencer.peer.Lives.NO_LIFE;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
@@ -23,6 +25,10 @@ public final class Roll {
 
     private volatile Supplier<HistoryEnd> history = () -> HistoryEnd.NONE;
 
+    /** By the ID of the peer that has greeted with it. */
+    private final Map<Integer, Long> deathNotices = new ConcurrentHashMap<>();
+
+    private long ownDeathNotice = DeathNotices.NO_SECRET;
     private Lives lives;
     private long rivalLife = NO_LIFE;
     private Runnable onOutbid = this::outbid;
@@ -46,6 +52,25 @@ public final class Roll {
     /** To be called before the first greeting. Any thread may ask the supplier. */
     public void historyIs(Supplier<HistoryEnd> own) {
         history = own;
+    }
+
+    /** To be called before the first greeting. */
+    public void deathNoticeIs(long secret) {
+        ownDeathNotice = secret;
+    }
+
+    /** The peer whose notice this is, if it has not come before. For any thread. */
+    OptionalInt takeDeathNotice(long secret) {
+        for (int id : deathNotices.keySet()) {
+            if (secret != DeathNotices.NO_SECRET && deathNotices.remove(id, secret)) {
+                return OptionalInt.of(id);
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    static boolean isFrom(int id, Link link) {
+        return link.attachment() instanceof Greeted greeted && greeted.callerId() == id;
     }
 
     HistoryEnd history() {
@@ -93,7 +118,8 @@ public final class Roll {
     byte[] greeting() {
         HistoryEnd own = history();
         return own.encode(
-                        ByteBuffer.allocate(2 * Long.BYTES + own.encodedBytes()).put(PeerFrame.longs(self, ownLife())))
+                        ByteBuffer.allocate(3 * Long.BYTES + own.encodedBytes()).put(PeerFrame.longs(self, ownLife())))
+                .putLong(ownDeathNotice)
                 .array();
     }
 
@@ -102,7 +128,11 @@ public final class Roll {
             throw new IllegalArgumentException("node " + link.peerId() + " greets under another's ID");
         }
         HistoryEnd own = history();
-        HistoryEnd theirs = HistoryEnd.decode(ByteBuffer.wrap(greeting.body()).position(2 * Long.BYTES));
+        ByteBuffer rest = ByteBuffer.wrap(greeting.body()).position(2 * Long.BYTES);
+        HistoryEnd theirs = HistoryEnd.decode(rest);
+        if (rest.hasRemaining()) {
+            deathNotices.put((int) greeting.longAt(0), rest.getLong());
+        }
         link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), own.forksFrom(theirs), ownLife()));
         ByteBuffer answer = lives.encode(ByteBuffer.allocate(lives.encodedBytes() + own.encodedBytes()));
         greeting.answer(own.encode(answer).array()).sendOn(link);
