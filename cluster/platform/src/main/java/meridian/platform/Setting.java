@@ -8,7 +8,7 @@ public enum Setting {
     SPIN_US(0, 0, 1_000_000, "How long a thread on the order path looks for more work before it sleeps"),
 
     // Sequencer
-    ELECTION_TIMEOUT_MS(250, 50, 60_000, "A leader that is silent for this long is replaced"),
+    ELECTION_TIMEOUT_MS(200, 50, 60_000, "A leader that is silent for this long is replaced"),
     // Fewer, larger entries save the sequencers processor time. At peak, 700 took the median wait from 3.05 to 2.87 ms
     // on one machine and from 6.0 to 5.7 ms on another. It is off because sequencers with processors of their own would
     // only wait longer, which was not measured. Set it where they share a few (journal/039).

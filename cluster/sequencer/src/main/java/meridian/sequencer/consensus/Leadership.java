@@ -125,7 +125,7 @@ public final class Leadership implements ReplicatedLog {
             throw new IOException("a handover is under way");
         }
         try {
-            long timeoutMillis = 4 * node.cluster().get(Setting.ELECTION_TIMEOUT_MS);
+            long timeoutMillis = 5 * node.cluster().get(Setting.ELECTION_TIMEOUT_MS);
             raft.urgeToTakeOver(ratis, successor.id(), timeoutMillis);
         } finally {
             handingOver.set(false);

@@ -27,8 +27,8 @@ final class RatisSettings {
         // LeaderWatch starts elections. Ratis's own timers are its fallback, and keep out of its way.
         long timeoutMillis = cluster.get(Setting.ELECTION_TIMEOUT_MS);
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(shortestTimerMillis(node)));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(timeoutMillis * 2));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMillis * 2));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(timeoutMillis * 5 / 2));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMillis * 5 / 2));
         // By default a server that was frozen for a minute shuts down for good.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         // Ratis lets a newcomer vote only once it has the entry that admits it, so it must be close behind by then.
@@ -58,7 +58,7 @@ final class RatisSettings {
     }
 
     static long shortestTimerMillis(Node node) {
-        return node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 3 / 2;
+        return node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 2;
     }
 
     /** Starting a segment stops a member's log for some milliseconds. With sizes of their own, the others carry on. */
