@@ -23,3 +23,6 @@ With that, running slow is safe. Entries and checkpoints record the lead over th
 
 Such a client sends an unanswered order again with its old deadline, which may still be ahead of venue time. For a second after a session's first login in a timeline, the front end takes an order for old unless its deadline fits a moment since that login (`ResentRequests`).
 A new order with an unusual deadline can be rejected in that second, which is the safe mistake.
+
+The check from outside found two wrong rejections there. A client that marked its old orders itself had its new ones taken for part of that backlog. And "now" was counted from when the desk heard of the login,
+so under a backlog a fresh order seemed to come from the future. Each has a case in `TimelineTest`.

@@ -71,8 +71,8 @@ final class LiveSession {
         return epoch;
     }
 
-    void expectResends(long loginVenueNanos) {
-        resent = new ResentRequests(loginVenueNanos, sessions.nowNanos());
+    void expectResends(long loginVenueNanos, long loginNanos) {
+        resent = new ResentRequests(loginVenueNanos, loginNanos, sessions.nowNanos());
     }
 
     /** Whether the client is owed nothing. */

@@ -23,9 +23,11 @@ final class ResentRequests {
     private long lastMisdatedId;
     private boolean over;
 
-    ResentRequests(long loginVenueNanos, long nowNanos) {
+    /** @param loginNanos when the login came in. Its stamp is later, so no backlog can put venue time beyond what follows from the two */
+    ResentRequests(long loginVenueNanos, long loginNanos, long nowNanos) {
         this.loginVenueNanos = loginVenueNanos;
-        loginNanos = sinceNanos = nowNanos;
+        this.loginNanos = loginNanos;
+        sinceNanos = nowNanos;
     }
 
     /** @param heldUp whether the client is still being sent what it missed, or is not being read */

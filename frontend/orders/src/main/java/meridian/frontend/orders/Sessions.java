@@ -95,7 +95,7 @@ final class Sessions implements MessageHandler {
             session.end();
         } else {
             if (connection.resumesAnEarlierTimeline()) {
-                session.expectResends(loggedIn.time());
+                session.expectResends(loggedIn.time(), attempt.receivedNanos());
             }
             cursor.onLive(number, message, offset, length);
             checkAgain(attempt, session, number);

@@ -158,6 +158,21 @@ class TimelineTest {
     }
 
     @Test
+    void soIsOneFromAClientThatKnowsTheTimeBetterThanALaggingFrontEnd() {
+        BareClient first = resume("", 0);
+        outage(8_000, 0);
+        venue.lagReplicasOf(2, 300);
+        venue.runMillis(1_000);
+
+        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
+        venue.runMillis(400);
+        second.request(orderMadeNow(1));
+        venue.runMillis(400);
+
+        assertThat(second.last()).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
     void noPriceThatTheLibraryTookDuringSuchAnOutageCounts() {
         LibraryClient feed = new LibraryClient(venue, OPERATOR);
         venue.quorum = false;
