@@ -2,31 +2,33 @@ package meridian.replica;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.output.OutputRing;
 import org.agrona.DirectBuffer;
 
-/** Where the core's thread puts each message: in the ring of each role that wants its channel, and in the archive's batch. */
+/** Where each message is published: in the ring of each role that wants its channel, and in the archive's batch. */
 public final class CoreOutput implements OutputHandler {
     private static final int CYCLES_PER_RING = 8;
-    /** What a ring adds to each message. */
-    private static final int OVERHEAD_BYTES = 32;
+
+    final Executor secondThread;
 
     private final int bytesPerCycle;
     private OutputRing[] rings;
     private OutputRing[][] ringsByChannel;
     private ArchiveWriter archive; // Snapshotters only.
-    private long cycleBytes;
 
-    CoreOutput(int ringBytes) {
-        bytesPerCycle = Integer.highestOneBit(ringBytes) / CYCLES_PER_RING;
+    CoreOutput(int ringBytes, Executor secondThread) {
+        this.secondThread = secondThread;
+        // A message takes up to a third more room in a ring than in a transcript.
+        bytesPerCycle = Integer.highestOneBit(ringBytes) / CYCLES_PER_RING / 4 * 3;
         connect(List.of(), null);
     }
 
     public static CoreOutput toNobody() {
-        return new CoreOutput(0);
+        return new CoreOutput(0, Runnable::run);
     }
 
     /** Each core has rings and a writer of its own. */
@@ -49,7 +51,7 @@ public final class CoreOutput implements OutputHandler {
     }
 
     void toRoles(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        cycleBytes += OVERHEAD_BYTES + length;
+
         for (OutputRing ring : ringsByChannel[channel.ordinal()]) {
             ring.onOutput(channel, key, number, message, offset, length);
         }
@@ -59,12 +61,17 @@ public final class CoreOutput implements OutputHandler {
      * Output is certified only between cycles, ours and the witnesses', so neither may make nearly a ringful in one. That is
      * why output counts whether or not a role here wants it.
      */
-    boolean hasEnoughForOneCycle() {
-        return cycleBytes > bytesPerCycle;
+    boolean hasEnoughForOneCycle(long transcribedBytes) {
+        return transcribedBytes > bytesPerCycle;
+    }
+
+    /** An archive may end a chunk at any record, and then asks the core and the stream about it. */
+    boolean needsEachRecordAtOnce() {
+        return archive != null;
     }
 
     void endCycle() {
-        cycleBytes = 0;
+
         for (OutputRing ring : rings) {
             ring.publish();
         }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    private static final int RECORDS_PER_CYCLE = 256;
+
     private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
 
     private final Core core;
@@ -39,6 +39,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private final StreamTail tail;
     private final ChainHistory chains;
     private final CoreOutput output;
+    private final Publishing publishing;
     private final Standing standing;
     private final AccessWarnings accessWarnings;
     private final Certifier certifier;
@@ -52,6 +53,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private boolean mayCutShort;
     private boolean cutShort;
     private long requests;
+    private long bytesBeforeCycle;
     private int markerProposer;
 
     private volatile CoreSummary summary;
@@ -85,9 +87,14 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         this.tail = tail;
         this.output = output;
         this.savesMarkerOf = savesMarkerOf;
-        accessWarnings = new AccessWarnings(core, output::toRoles);
+
         foresight = new Foresight(core, this);
         chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
+        publishing = new Publishing(core, chains::add, output.secondThread);
+        accessWarnings = new AccessWarnings(core, (channel, key, number, message, offset, length) -> {
+            publishing.finish();
+            output.toRoles(channel, key, number, message, offset, length);
+        });
         standing = new Standing(core.sequence(), core.timeNanos());
         standing.setTimelines(core.control().timelines());
         certifier = new Certifier(chains, core.control().witnesses());
@@ -117,9 +124,10 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             return 0;
         }
         mayCutShort = !foresight.wanted();
+        bytesBeforeCycle = core.transcribedBytes();
         int records;
         try {
-            records = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_CYCLE);
+            records = tail.poll(mayCutShort ? readAhead : foresight, Publishing.RECORDS_PER_CYCLE);
             readAhead.flush();
         } catch (UnknownVersionException | DamagedStateException e) {
             publish(); // For the search for the first wrong number.
@@ -137,7 +145,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
 
     /** The chain comes last: once it is out, its records may be certified at any moment. */
     void publish() {
-
+        publishing.finish();
         output.endCycle();
         standing.onApplied(core.sequence(), core.timeNanos());
         chains.publish();
@@ -152,7 +160,10 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             DirectBuffer payload,
             int offset,
             int length) {
-        if (cutShort || atMarker || (mayCutShort && output.hasEnoughForOneCycle()) || !gate.admits(sequence)) {
+        if (cutShort
+                || atMarker
+                || (mayCutShort && output.hasEnoughForOneCycle(core.transcribedBytes() - bytesBeforeCycle))
+                || !gate.admits(sequence)) {
             cutShort = true;
             return;
         }
@@ -164,7 +175,11 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             } else if (kind == RecordKind.SERVICE) {
                 accessWarnings.beforeService(sequence, timeNanos, writerId);
             }
-            core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            publishing.beforeRecord();
+            core.decide(sequence, timeNanos, kind, writerId, payload, offset, length);
+            if (output.needsEachRecordAtOnce()) {
+                publishing.finish();
+            }
         } catch (UnknownVersionException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError | AssertionError e) {
@@ -179,7 +194,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         if (kind == RecordKind.SERVICE && writerId == 0) {
             standing.setTimelines(core.control().timelines()); // The sequencers write only to begin one.
         }
-        chains.add(sequence, core.chain());
+
         topWriter.onRecord(sequence, timeNanos, kind, writerId, length);
         if (kind == RecordKind.REQUEST) {
             requests++;

@@ -153,7 +153,7 @@ public final class Replica implements Duty {
         relays = new RelayTail(node, network);
         ingress = new SequencerClient(node, network);
         mailbox = new Mailbox(network);
-        output = new CoreOutput((int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));
+        output = new CoreOutput((int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB), node.background());
         coreThread = new CoreThread(node, coreNetwork, records, output, network);
         memory = new CoreMemory(node);
         peers = new PeerClient(network, node.clock());

@@ -49,7 +49,7 @@ class FollowerTest {
     }
 
     private static Follower follower(List<OutputRing> rings) {
-        CoreOutput output = new CoreOutput(RING_BYTES);
+        CoreOutput output = new CoreOutput(RING_BYTES, Runnable::run);
         output.connect(rings, null);
         return new Follower(SavedState.empty(output), 1, new Orders(), output, proposer -> false);
     }

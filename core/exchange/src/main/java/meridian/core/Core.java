@@ -19,9 +19,10 @@ import meridian.core.store.SpareSlabs;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Trading;
 import meridian.core.view.ExchangeView;
-import meridian.core.wire.Chain;
 import meridian.core.wire.Input;
 import meridian.core.wire.Output;
+import meridian.core.wire.Publisher;
+import meridian.core.wire.Transcript;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
@@ -37,7 +38,8 @@ import org.agrona.DirectBuffer;
  */
 public final class Core extends ExchangeView implements RecordHandler {
     private final State state;
-    private final Chain chain;
+    private final Transcript transcript = new Transcript();
+    private final Publisher publisher;
     private final Input input;
     private final Trading trading;
     private final Administration admin;
@@ -47,6 +49,7 @@ public final class Core extends ExchangeView implements RecordHandler {
     private final NavigableSet<Long> toReject = new TreeSet<>();
     private long nextToReject;
     private MisplacedSwitch misplacedSwitch;
+    private long transcribedBytes;
 
     public Core(OutputHandler handler) {
         this(KnownVersions.ALL, handler);
@@ -58,14 +61,14 @@ public final class Core extends ExchangeView implements RecordHandler {
     }
 
     private Core(State state, long chainValue, OutputHandler handler) {
-        this(state, new Margin(state), new Chain(chainValue), handler);
+        this(state, new Margin(state), new Publisher(chainValue, handler));
     }
 
-    private Core(State state, Margin margin, Chain chain, OutputHandler handler) {
+    private Core(State state, Margin margin, Publisher publisher) {
         super(state, margin);
-        Output output = new Output(state, chain, handler);
+        Output output = new Output(state, transcript);
         this.state = state;
-        this.chain = chain;
+        this.publisher = publisher;
         this.input = new Input(state.version);
         this.trading = Trading.of(state, margin, output);
         this.admin = Administration.of(state, margin, trading, output);
@@ -87,6 +90,37 @@ public final class Core extends ExchangeView implements RecordHandler {
             DirectBuffer payload,
             int offset,
             int length) {
+        apply(sequence, timeNanos, kind, writerId, payload, offset, length);
+        publish(ChainListener.NOBODY);
+    }
+
+    /**
+     * The first half of {@link #onRecord}. The state and the views are then up to date, but the outputs and the chain have yet to be published.
+     * It checks fewer seals, so its output must be certified before anybody hears it. */
+    public void decide(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        state.store.trusting = true;
+        try {
+            apply(sequence, timeNanos, kind, writerId, payload, offset, length);
+        } finally {
+            state.store.trusting = false;
+        }
+    }
+
+    private void apply(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
         state.venue.beginRecord(sequence, timeNanos);
         long gapNanos = timeNanos - state.venue.lastTimeNanos();
         state.nodes.onTimePassed(gapNanos);
@@ -94,7 +128,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         state.riskWatch.onTimePassed(gapNanos);
         recentStarts().onTimePassed(gapNanos, timeNanos);
         input.load(kind, writerId, payload, offset, length);
-        input.begin(chain);
+        input.begin(transcript);
         if (sequence == nextToReject) {
             passOver(kind, writerId);
         } else {
@@ -104,7 +138,7 @@ public final class Core extends ExchangeView implements RecordHandler {
             misplacedSwitch.afterRecord();
         }
         state.venue.finishRecord();
-        chain.extend(stateHash());
+        transcribedBytes += transcript.endRecord(sequence, stateHash());
     }
 
     private void dispatch(RecordKind kind, int writerId) {
@@ -139,6 +173,26 @@ public final class Core extends ExchangeView implements RecordHandler {
         }
     }
 
+    /** The second half of {@link #onRecord}, for all the records that have been decided and not handed over. */
+    public void publish(ChainListener listener) {
+        publisher.publish(transcript, listener);
+    }
+
+    /** Moves those records to a transcript that is new or has been published, so that another thread can publish them. */
+    public void handOver(Transcript empty) {
+        transcript.moveTo(empty);
+    }
+
+    /** For any one thread at a time, even while the core decides. Transcripts must come in the order in which they were handed over. */
+    public Publisher publisher() {
+        return publisher;
+    }
+
+    /** The size of all the input and output of this copy so far, with 16 bytes or more added for each message. */
+    public long transcribedBytes() {
+        return transcribedBytes;
+    }
+
     /** Returns a faster way in for many records at a time. The handler must pass each on to this core. */
     public ReadAhead readingAhead(RecordHandler handler) {
         return new ReadAhead(state, handler);
@@ -168,9 +222,9 @@ public final class Core extends ExchangeView implements RecordHandler {
         return state.store.hash();
     }
 
-    /** Covers every record so far, with its outputs and the state hash after it. */
+    /** Covers every record that has been published, with its outputs and the state hash after it. */
     public long chain() {
-        return chain.value();
+        return publisher.chain();
     }
 
     /** Checks the next few records for damage, and starts again after {@link #records()} of them. */

@@ -11,7 +11,6 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
-import meridian.protocol.sbe.Side;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -95,7 +94,7 @@ public final class ReadAhead implements RecordHandler {
                         session,
                         order.clientOrderId(),
                         order.instrumentId(),
-                        order.side() == Side.Sell,
+                        order.side(),
                         order.price(),
                         order.quantity());
             }

@@ -79,6 +79,34 @@ class DamageTest {
         assertThat(idle).as("cases that only scrubbing found").isBetween(1, 399);
     }
 
+    /** As a replica runs it. A wrong output changes the chain, and so is never certified. */
+    @Test
+    void norIsItLaunderedByACoreThatChecksFewerSeals() throws IOException {
+        Tape.Player rest = Cores.generate(9, 12_000).player();
+        Core healthy = new Core(Cores.DEAF);
+        rest.play(10_000, healthy);
+        byte[] snapshot = Cores.snapshot(healthy);
+
+        for (long seed = 0; seed < 1_000; seed++) {
+            Core damaged = Cores.load(snapshot);
+            String damage = damaged.corrupt(seed);
+            ReadAhead readAhead = damaged.readingAhead(damaged::decide);
+            try {
+                rest.copy().play(2_000, readAhead);
+            } catch (RuntimeException fencesTheReplica) {
+                // Its state must still show why.
+            }
+
+            assertThatThrownBy(() -> damaged.scrub((int) damaged.records()), damage)
+                    .isInstanceOf(DamagedStateException.class);
+            assertThatThrownBy(() -> Cores.snapshot(damaged), damage).isInstanceOf(DamagedStateException.class);
+            if (damage.startsWith("instrument ")) {
+                int id = Integer.parseInt(damage.substring("instrument ".length(), damage.indexOf(':')));
+                assertThatThrownBy(() -> damaged.instrument(id), damage).isInstanceOf(DamagedStateException.class);
+            }
+        }
+    }
+
     private static long hashAfterRequeuing(long first, long second) {
         Exchange exchange = new Exchange(1);
         Trader trader = exchange.trader(SPOT, 1);

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.EarlierCore;
 import meridian.core.fixture.Tape;
+import meridian.protocol.RecordHandler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
@@ -36,7 +37,7 @@ class EarlierCoreTest {
             Tape.Player player = Cores.generate(seed, RECORDS_PER_SEED).player();
             Core core = new Core(Cores.DEAF);
             for (int records : new int[] {new SplittableRandom(seed).nextInt(RECORDS_PER_SEED), Integer.MAX_VALUE}) {
-                ReadAhead readAhead = core.readingAhead(EarlierCore.checking(core, core));
+                ReadAhead readAhead = core.readingAhead(EarlierCore.checking(core, inHalves(core)));
                 player.play(records, readAhead);
                 readAhead.flush();
                 core.verify();
@@ -46,5 +47,12 @@ class EarlierCoreTest {
         } catch (IOException | RuntimeException | AssertionError e) {
             throw new AssertionError("with seed " + seed, e);
         }
+    }
+
+    private static RecordHandler inHalves(Core core) {
+        return (sequence, time, kind, writer, payload, offset, length) -> {
+            core.decide(sequence, time, kind, writer, payload, offset, length);
+            core.publish(ChainListener.NOBODY);
+        };
     }
 }

@@ -13,26 +13,28 @@ public final class Account extends Cursor {
     private static final int ROUNDINGS = 4;
 
     static final Layout LAYOUT = new Layout("account", WIDTH);
-    private static final Column CLEARING_SESSION = LAYOUT.unsigned("clearingSessionId", Layout.ID_BITS);
-    private static final Column FIRST_SESSION = LAYOUT.unsigned("firstSessionId", Layout.ID_BITS);
-    private static final Column BLOCKED = LAYOUT.unsigned("blocked", Layout.FLAG_BITS);
-    private static final Column MAX_OPEN_ORDERS = LAYOUT.unsigned("maxOpenOrders", Layout.ID_BITS);
-    private static final Column STALLS = LAYOUT.unsigned("stalls", 3);
-    private static final Column LIQUIDATIONS = LAYOUT.unsigned("liquidationCount", Integer.SIZE);
-    private static final Column MAX_ICEBERGS = LAYOUT.unsigned("maxIcebergs", ICEBERG_BITS);
-    private static final Column WITHDRAWALS_FROZEN = LAYOUT.unsigned("withdrawalsFrozen", Layout.FLAG_BITS);
-    private static final Column ICEBERGS = LAYOUT.derived("icebergs", ICEBERG_BITS);
-    private static final Column OPEN_ORDERS = LAYOUT.derived("openOrders", Layout.ID_BITS);
-    private static final Column LAP = LAYOUT.derived("lap", 39);
-    private static final Column REQUIREMENT = LAYOUT.derived("requirement", Long.SIZE);
-    private static final Column SENSITIVITY = LAYOUT.derived("sensitivity", 36);
-    private static final Column INDEX_BITS = LAYOUT.derived("indexBits", 5);
-    private static final Column INDEX_LINE = LAYOUT.derived("indexLine", 28);
-    private static final Column INDEX_SUM = LAYOUT.derived("indexSum", Integer.SIZE);
-    private static final Column INDEX_ENTRIES = LAYOUT.derived("indexEntries", Layout.ID_BITS + 2);
 
-    private static final Column HAS_RINGS = LAYOUT.derived("hasRings", Layout.FLAG_BITS);
-    private static final Column POSITIONS = LAYOUT.derived("positions", Layout.SHORT_ID_BITS);
+    // They are placed by hand, to fit one cache line.
+    private static final Column CLEARING_SESSION = LAYOUT.inWord(2).unsigned("clearingSessionId", Layout.ID_BITS);
+    private static final Column FIRST_SESSION = LAYOUT.inWord(2).unsigned("firstSessionId", Layout.ID_BITS);
+    private static final Column BLOCKED = LAYOUT.inWord(3).unsigned("blocked", Layout.FLAG_BITS);
+    private static final Column MAX_OPEN_ORDERS = LAYOUT.inWord(2).unsigned("maxOpenOrders", Layout.ID_BITS);
+    private static final Column STALLS = LAYOUT.inWord(3).unsigned("stalls", 3);
+    private static final Column LIQUIDATIONS = LAYOUT.inWord(4).unsigned("liquidationCount", Integer.SIZE);
+    private static final Column MAX_ICEBERGS = LAYOUT.inWord(3).unsigned("maxIcebergs", ICEBERG_BITS);
+    private static final Column WITHDRAWALS_FROZEN = LAYOUT.inWord(3).unsigned("withdrawalsFrozen", Layout.FLAG_BITS);
+    private static final Column OPEN_ORDERS = LAYOUT.inWord(3).derived("openOrders", Layout.ID_BITS);
+    private static final Column HAS_RINGS = LAYOUT.inWord(3).derived("hasRings", Layout.FLAG_BITS);
+    private static final Column POSITIONS = LAYOUT.inWord(4).derived("positions", Layout.SHORT_ID_BITS);
+    private static final Column LAP = LAYOUT.inWord(5).derived("lap", 38);
+    private static final Column SENSITIVITY = LAYOUT.inWord(6).derived("sensitivity", 36);
+    private static final Column REQUIREMENT = LAYOUT.inWord(7).derived("requirement", Long.SIZE);
+    private static final Column INDEX_BITS = LAYOUT.inWord(3).derived("indexBits", 5);
+    private static final Column INDEX_LINE = LAYOUT.inWord(6).derived("indexLine", 28);
+    private static final Column INDEX_ENTRIES = LAYOUT.inWord(4).derived("indexEntries", Layout.ID_BITS + 2);
+    private static final Column HOLDINGS_BITS = LAYOUT.inWord(2).derived("holdingsBits", 4);
+    private static final Column HOLDINGS_LINE = LAYOUT.inWord(5).derived("holdingsLine", 26);
+    private static final Column HOLDINGS = LAYOUT.inWord(3).derived("holdings", Layout.SHORT_ID_BITS + 1);
 
     private final Accounts table;
 
@@ -135,11 +137,11 @@ public final class Account extends Cursor {
     }
 
     public int icebergs() {
-        return getInt(ICEBERGS);
+        return table.icebergs.getInt(id());
     }
 
     void countIcebergs(int change) {
-        add(ICEBERGS, change);
+        table.icebergs.setInt(id(), icebergs() + change);
     }
 
     /** It wraps round, since it only has to tell one proposal from the last. */
@@ -205,15 +207,15 @@ public final class Account extends Cursor {
 
     /** Where its part of the {@link OrderIndex} lies, or 0 before its first order. */
     long indexBlock() {
-        return indexBlock(get(INDEX_BITS), get(INDEX_LINE));
+        return block(get(INDEX_BITS), get(INDEX_LINE));
     }
 
     /** For reading ahead. */
     static long peekIndexBlock(Accounts table, int id) {
-        return indexBlock(table.peek(id, INDEX_BITS), table.peek(id, INDEX_LINE));
+        return block(table.peek(id, INDEX_BITS), table.peek(id, INDEX_LINE));
     }
 
-    private static long indexBlock(long bits, long line) {
+    private static long block(long bits, long line) {
         return Blocks.block((int) bits, (int) line << Blocks.SMALLEST_BITS);
     }
 
@@ -222,18 +224,31 @@ public final class Account extends Cursor {
         set(INDEX_LINE, Blocks.start(block) >> Blocks.SMALLEST_BITS);
     }
 
-    /** What the entries there must add up to, wrapping round. */
-    int indexSum() {
-        return getInt(INDEX_SUM);
+    int countIndexEntries(int change) {
+        return (int) add(INDEX_ENTRIES, change);
     }
 
-    int indexEntries() {
-        return getInt(INDEX_ENTRIES);
+    /** Where its part of the {@link HoldingIndex} lies, or 0 before its first holding. */
+    long holdingsBlock() {
+        return block(get(HOLDINGS_BITS), get(HOLDINGS_LINE));
     }
 
-    /** Counts an entry in (1) or out (-1). */
-    void countIndexEntry(int entry, int change) {
-        set(INDEX_ENTRIES, indexEntries() + change);
-        set(INDEX_SUM, Integer.toUnsignedLong(indexSum() + change * entry));
+    /** The same for any ID at all. */
+    static long holdingsBlock(Accounts table, int id) {
+        return table.isAllocated(id) ? peekHoldingsBlock(table, table.checkUnlessTrusting(id)) : 0;
+    }
+
+    /** For reading ahead. */
+    static long peekHoldingsBlock(Accounts table, int id) {
+        return block(table.peek(id, HOLDINGS_BITS), table.peek(id, HOLDINGS_LINE));
+    }
+
+    void setHoldingsBlock(long block) {
+        set(HOLDINGS_BITS, Blocks.bits(block));
+        set(HOLDINGS_LINE, Blocks.start(block) >> Blocks.SMALLEST_BITS);
+    }
+
+    int countHoldings(int change) {
+        return (int) add(HOLDINGS, change);
     }
 }

@@ -3,6 +3,7 @@ package meridian.core.state;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Places;
 import meridian.core.store.Store;
+import meridian.core.store.SummedSlabs;
 
 /** The table of {@link Account}s. */
 public final class Accounts extends DenseTable {
@@ -10,9 +11,13 @@ public final class Accounts extends DenseTable {
 
     public final Places places;
 
+    /** How many each has open. Few have any, and the row is full. */
+    final SummedSlabs icebergs;
+
     Accounts(Store store) {
         super(store, Account.LAYOUT);
         places = new Places(store);
+        icebergs = new SummedSlabs(store);
     }
 
     @Override

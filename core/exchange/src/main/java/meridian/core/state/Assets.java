@@ -63,6 +63,6 @@ public final class Assets extends DenseTable {
     }
 
     public void addFees(int asset, long amount) {
-        add(check(asset), FEES, amount);
+        add(checkUnlessTrusting(asset), FEES, amount);
     }
 }

@@ -2,7 +2,6 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
-import meridian.core.store.AccountCursor;
 import meridian.core.store.Column;
 import meridian.core.store.Layout;
 
@@ -13,22 +12,21 @@ public final class Balance extends AccountCursor {
     private static final Column BALANCE = LAYOUT.number("balance");
     private static final Column HOLDS = LAYOUT.number("holds");
 
+    private final Balances balances;
+
     Balance(Balances table) {
         super(table, WIDTH);
+        balances = table;
     }
 
     Balance find(int account, int asset) {
-        find(account, asset, WIDTH);
+        moveTo(balances.rowOf(account, asset), account, asset, WIDTH);
         return this;
     }
 
     /** Follows {@link #find} with the same IDs. */
-    void addIfAbsent(int account, int asset) {
+    void addIfAbsent(Account account, int asset) {
         addIfAbsent(account, asset, WIDTH);
-    }
-
-    void moveTo(int row) {
-        moveTo(row, WIDTH);
     }
 
     long amount() {

@@ -1,7 +1,7 @@
 package meridian.core.state;
 
-import meridian.core.store.AccountTable;
 import meridian.core.store.Store;
+import meridian.core.store.SummedSlabs;
 
 /** The table of {@link Balance}s, and the ways to use one in passing. */
 public final class Balances extends AccountTable {
@@ -10,8 +10,18 @@ public final class Balances extends AccountTable {
     private final TouchedAccounts touchedAccounts;
     private final Balance asked = new Balance(this);
 
-    Balances(Store store, Accounts accounts, Assets assets, AccountSet changed, TouchedAccounts touchedAccounts) {
-        super(store, Balance.LAYOUT, accounts, accounts.places);
+    /** By account. Most requests need this balance, and a cache line here serves sixteen accounts. */
+    private final SummedSlabs marginRows;
+
+    Balances(
+            Store store,
+            Accounts accounts,
+            HoldingIndex index,
+            Assets assets,
+            AccountSet changed,
+            TouchedAccounts touchedAccounts) {
+        super(store, Balance.LAYOUT, accounts, index, HoldingIndex.BALANCE);
+        this.marginRows = new SummedSlabs(store);
         this.changed = changed;
         this.touchedAccounts = touchedAccounts;
         this.assets = assets;
@@ -26,10 +36,15 @@ public final class Balances extends AccountTable {
     }
 
     /** Returns the new balance. */
-    public long credit(int account, int asset, long amount) {
-        asked.find(account, asset).addIfAbsent(account, asset);
-        long before = asked.amount();
-        long after = asked.credit(amount);
+    public long credit(Account account, int asset, long amount) {
+        asked.find(account.id(), asset).addIfAbsent(account, asset);
+        return credit(asked, account.id(), amount);
+    }
+
+    long credit(Balance balance, int account, long amount) {
+        int asset = balance.id();
+        long before = balance.amount();
+        long after = balance.credit(amount);
         if ((before | after) < 0) {
             assets.addOverdrawn(asset, Math.min(0, before) - Math.min(0, after));
         }
@@ -38,5 +53,23 @@ public final class Balances extends AccountTable {
             touchedAccounts.add(account);
         }
         return after;
+    }
+
+    /** Not yet checked, or {@link #NONE}. */
+    int rowOf(int account, int asset) {
+        int row = asset == Assets.MARGIN_ASSET ? peekMarginRow(account) : NONE;
+        return row != NONE ? row : locate(account, asset);
+    }
+
+    int peekMarginRow(int account) {
+        return marginRows.getInt(account);
+    }
+
+    @Override
+    void enter(Account account, int asset, int row) {
+        super.enter(account, asset, row);
+        if (asset == Assets.MARGIN_ASSET) {
+            marginRows.setInt(account.id(), row);
+        }
     }
 }

@@ -27,8 +27,7 @@ public final class Books {
 
     /** The order with the highest priority, or {@code NONE}. */
     public int first(Instrument instrument, Side side) {
-        long best = instrument.bestPrice(side);
-        return best == 0 ? NONE : firstAt(levels.occupied(Ladder.rung(instrument, side, best)));
+        return firstAt(instrument.bestLevel(side));
     }
 
     /** The order next in priority, or {@code NONE}. */
@@ -37,7 +36,7 @@ public final class Books {
     }
 
     public int firstBehindLevelOf(Order order) {
-        return firstAt(levels.behind(levels.check(order.level())));
+        return firstAt(levels.behind(order.level()));
     }
 
     /** The shown total at a resting order's price. */
@@ -47,18 +46,22 @@ public final class Books {
 
     /** Puts an order at the back of its level, just before the feed says so. Returns the level's new quantity. */
     public long add(Instrument instrument, Order order, long shownQuantity) {
+        if (!order.hasRow()) {
+            order.takeRow();
+        }
         order.setShown(shownQuantity);
         order.setJoined(instrument.lastFeedNumber() + 1);
         return enqueue(instrument, order);
     }
 
     long enqueue(Instrument instrument, Order order) {
-        long rung = Ladder.rung(instrument, order.side(), order.price());
-        if (!level.find(rung)) {
-            openLevel(instrument, order, rung);
+        int joined = levels.occupy(Levels.rung(instrument, Sides.sells(order.side()), order.price()));
+        long best = instrument.bestPrice(order.side());
+        if (best == 0 || !Sides.reaches(order.side(), best, order.price())) {
+            instrument.setBest(order.side(), order.price(), joined);
         }
-        int last = level.last();
-        order.joinLevel(level.row(), last);
+        int last = level.moveTo(joined).last();
+        order.joinLevel(joined, last);
         if (last == NONE) {
             level.setFirst(order.row());
         } else {
@@ -83,7 +86,7 @@ public final class Books {
     public long forEachOrder(Instrument instrument, Side side, long behindPrice, int enough, Consumer<Order> visitor) {
         int row = behindPrice == 0
                 ? first(instrument, side)
-                : firstAt(levels.behindRung(Ladder.rung(instrument, side, behindPrice)));
+                : firstAt(levels.behindRung(Levels.rung(instrument, Sides.sells(side), behindPrice)));
         Order order = new Order(orders);
         long price = behindPrice;
         long joined = 0;
@@ -100,18 +103,10 @@ public final class Books {
         return 0;
     }
 
-    private void openLevel(Instrument instrument, Order order, long rung) {
-        long best = instrument.bestPrice(order.side());
-        if (best == 0 || Sides.reaches(order.side(), order.price(), best)) {
-            instrument.setBestPrice(order.side(), order.price());
-        }
-        level.moveTo(levels.open(rung));
-    }
-
     private void dequeue(Instrument instrument, Order order) {
         int ahead = order.ahead();
         int behind = order.behind();
-        order.leaveLevel();
+
         if (ahead == NONE) {
             level.setFirst(behind);
         } else {
@@ -123,19 +118,25 @@ public final class Books {
             orders.set(behind, Order.QUEUE.previous(), ahead);
         }
         if ((ahead | behind) == NONE) {
-            closeLevel(instrument, order.side(), order.price());
+            closeLevel(instrument, order.side(), order.level());
         }
+        order.leaveLevel();
     }
 
-    private void closeLevel(Instrument instrument, Side side, long price) {
-        if (price == instrument.bestPrice(side)) {
-            int next = levels.behind(level.row());
-            instrument.setBestPrice(side, next == NONE ? 0 : Ladder.price(instrument, side, levels.key(next)));
+    private void closeLevel(Instrument instrument, Side side, int emptied) {
+        invariant(level.quantity() == 0, "an empty level shows nothing");
+        if (emptied == instrument.bestLevel(side)) {
+            int next = levels.behind(emptied);
+            instrument.setBest(side, next == NONE ? 0 : levels.price(instrument, side, next), next);
         }
-        levels.close(level.row());
+        levels.vacate(emptied);
     }
 
-    private int firstAt(int row) {
-        return row == NONE ? NONE : (int) levels.get(row, Level.FIRST);
+    private int firstAt(int occupied) {
+        if (occupied == NONE) {
+            return NONE;
+        }
+        levels.checkUnlessTrusting(Levels.page(occupied));
+        return Level.peekFirst(levels, occupied);
     }
 }

@@ -1,11 +1,15 @@
 package meridian.core.state;
 
+import static meridian.core.store.Table.NONE;
+
+import java.util.BitSet;
+import meridian.core.store.Blocks;
 import meridian.protocol.sbe.InstrumentStatus;
 
 /** The perpetuals whose index is not trusted. It follows from the instruments, and spares each order a visit to them. */
 public final class DistrustedBooks {
     private final State state;
-    private final long[] books = new long[(Instruments.MAX_ID + 1) / Long.SIZE];
+    private final BitSet books = new BitSet(Instruments.MAX_ID + 1);
     /** The set is right from then until the next index could time out. */
     private long fromNanos = Long.MAX_VALUE;
 
@@ -27,7 +31,20 @@ public final class DistrustedBooks {
                 }
             }
         }
-        return state.positions.hasAny(account, books);
+        return !books.isEmpty() && holdsAny(Account.holdingsBlock(state.accounts, account));
+    }
+
+    /** Goes through the books or through the account's holdings, whichever are fewer. */
+    private boolean holdsAny(long holdings) {
+        if (books.cardinality() << Blocks.SMALLEST_BITS > 1 << Blocks.bits(holdings)) {
+            return state.holdings.buckets.hasAny(holdings, HoldingIndex.POSITION, books);
+        }
+        for (int id = books.nextSetBit(0); id >= 0; id = books.nextSetBit(id + 1)) {
+            if (state.positions.find(holdings, id) != NONE) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Must follow a listing, and every change of an instrument's status, index or suspect price. */
@@ -38,11 +55,11 @@ public final class DistrustedBooks {
         long nowNanos = state.venue.nowNanos();
         int id = instrument.id();
         fromNanos = Math.max(fromNanos, nowNanos);
-        books[id / Long.SIZE] &= ~(1L << id);
+        books.clear(id);
         if (instrument.trustsIndex(nowNanos)) {
             untilNanos = Math.min(untilNanos, instrument.indexLiveUntilNanos());
         } else if (instrument.status() != InstrumentStatus.Delisted) {
-            books[id / Long.SIZE] |= 1L << id;
+            books.set(id);
         }
     }
 }

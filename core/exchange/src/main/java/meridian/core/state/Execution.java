@@ -19,7 +19,7 @@ public final class Execution {
         this.id = venue.nextExecutionId();
         this.price = price;
         this.quantity = quantity;
-        this.notional = maker == Side.Buy ? instrument.down(price, quantity) : instrument.up(price, quantity);
+        this.notional = Sides.signed(maker, instrument.down(price, Sides.signed(maker, quantity)));
     }
 
     public long id() {

@@ -1,64 +1,65 @@
 package meridian.core.state;
 
+import static meridian.core.store.Invariant.invariant;
+
+import java.util.BitSet;
 import meridian.core.store.Numbers;
 
-/** Finds some of the orders of an account that has no more than {@link #MOST}, by looking at all of them. */
+/** Finds some of the orders of an account that has no more than {@link #MOST}, by reading its whole index. */
 final class FewOrders {
     /** It bounds the work of a mass cancel that finds nothing. */
-    static final int MOST = 128;
+    static final int MOST = 512;
 
     private final Orders orders;
     private final OrderIndex index;
+    private final Order order;
     private final Numbers rows = new Numbers(MOST);
+    private final BitSet books = new BitSet(Instruments.MAX_ID + 1);
 
     FewOrders(Orders orders, OrderIndex index) {
         this.orders = orders;
         this.index = index;
+        this.order = new Order(orders);
     }
 
     /** The list is valid until the next call, as the others are. */
     Numbers oldestFirst(Account account) {
-        list(account);
+        list(account, 1, Instruments.MAX_ID);
         return sorted();
     }
 
     /** A session's orders on one book whose IDs are below a number, oldest first. */
     Numbers oldestFirst(Account account, int session, int instrument, long belowId) {
-        list(account);
+        list(account, instrument, instrument);
         int all = rows.size;
         rows.clear();
         for (int next = 0; next < all; next++) {
             int row = rows.values[next];
-            if (orders.get(row, Order.INSTRUMENT) == instrument
-                    && orders.get(row, Order.SESSION) == session
-                    && orders.key(row) < belowId) {
+            if (order.moveTo(row).session() == session && order.id() < belowId) {
                 rows.add(row);
             }
         }
         return sorted();
     }
 
-    /** The lowest ID above this one of a book on which the session has an order, or 0. */
+    /** The lowest ID above this one of a book on which the session had an order when this was asked with 0, or else 0. */
     int nextBook(Account account, int session, int instrument) {
-        list(account);
-        int lowest = Integer.MAX_VALUE;
-        for (int next = 0; next < rows.size; next++) {
-            int book = (int) orders.get(rows.values[next], Order.INSTRUMENT);
-            if (book > instrument && orders.get(rows.values[next], Order.SESSION) == session) {
-                lowest = Math.min(lowest, book);
+        if (instrument == 0) {
+            books.clear();
+            list(account, 1, Instruments.MAX_ID);
+            invariant(rows.size == account.openOrders(), "an index loses no entry");
+            for (int next = 0; next < rows.size; next++) {
+                if (order.moveTo(rows.values[next]).session() == session) {
+                    books.set(order.instrument());
+                }
             }
         }
-        return lowest == Integer.MAX_VALUE ? 0 : lowest;
+        return Math.max(0, books.nextSetBit(instrument + 1));
     }
 
-    /** Every row is checked, so that damage cannot hide an order from a cancel. */
-    private void list(Account account) {
-        index.listOrders(account, rows);
+    private void list(Account account, int lowestBook, int highestBook) {
+        index.listOrders(account, lowestBook, highestBook, rows);
         orders.touch(rows, 0);
-        orders.touch(rows, 1);
-        for (int next = 0; next < rows.size; next++) {
-            orders.check(rows.values[next]);
-        }
     }
 
     private Numbers sorted() {

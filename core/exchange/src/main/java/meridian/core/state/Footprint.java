@@ -61,8 +61,11 @@ public final class Footprint extends DenseTable {
 
     /** Traders leave a sixteenth to the operator, or they could stop all withdrawals. Large accounts leave another to the small. */
     public boolean fitsOrder(boolean largeAccount, boolean mayRest, boolean newHolding) {
-        long more = (mayRest && state.openOrders.count() >= get(check(ROW), MOST_ORDERS) ? ORDER_BYTES : 0)
-                + (newHolding && state.positions.count() >= get(check(ROW), MOST_HOLDINGS) ? HOLDING_BYTES : 0);
+        long more =
+                (mayRest && state.openOrders.count() >= get(checkUnlessTrusting(ROW), MOST_ORDERS) ? ORDER_BYTES : 0)
+                        + (newHolding && state.positions.count() >= get(checkUnlessTrusting(ROW), MOST_HOLDINGS)
+                                ? HOLDING_BYTES
+                                : 0);
         return more == 0 || bytes() + more <= room() * (largeAccount ? 14 : 15) / 16;
     }
 

@@ -29,7 +29,7 @@ public final class Instrument extends Cursor {
     }
 
     Instrument checked() {
-        recheck(Instruments.WIDTH);
+        recheck();
         return this;
     }
 
@@ -39,6 +39,11 @@ public final class Instrument extends Cursor {
 
     public boolean isPerpetual() {
         return get(KIND) == InstrumentKind.Perpetual.value();
+    }
+
+    /** Is 1 for a perpetual and 0 for a spot book. */
+    int perpetualBit() {
+        return ((int) get(KIND) ^ InstrumentKind.Spot.value()) & 1;
     }
 
     public int baseAsset() {
@@ -51,7 +56,7 @@ public final class Instrument extends Cursor {
 
     /** What an order on this side sets aside. */
     public int heldAsset(Side side) {
-        return side == Side.Buy || isPerpetual() ? quoteAsset() : baseAsset();
+        return isPerpetual() || side == Side.Buy ? quoteAsset() : baseAsset();
     }
 
     public long tickSize() {
@@ -206,7 +211,7 @@ public final class Instrument extends Cursor {
 
     /** The most aggressive price that an order on this side may have. */
     public long bandEdge(Side side) {
-        return side == Side.Buy ? get(UPPER_EDGE) : get(LOWER_EDGE);
+        return Sides.pick(side, get(UPPER_EDGE), get(LOWER_EDGE));
     }
 
     public long indexPrice() {
@@ -282,19 +287,21 @@ public final class Instrument extends Cursor {
 
     /** Is 0 if that side is empty. */
     public long bestPrice(Side side) {
-        return side == Side.Buy ? get(BEST_BID) : get(BEST_ASK);
+        return Sides.pick(side, get(BEST_BID), get(BEST_ASK));
     }
 
-    /** The best price on the other side from an order that sells (1) or buys (0), found without a branch. */
-    long bestPriceFacing(int sells) {
-        return get(BEST_ASK) + sells * (get(BEST_BID) - get(BEST_ASK));
+    /** Is {@code NONE} if that side is empty. */
+    int bestLevel(Side side) {
+        return (int) Sides.pick(side, get(Instruments.BEST_BID_LEVEL), get(Instruments.BEST_ASK_LEVEL));
     }
 
-    void setBestPrice(Side side, long price) {
+    void setBest(Side side, long price, int level) {
         if (side == Side.Buy) {
             set(BEST_BID, price);
+            set(Instruments.BEST_BID_LEVEL, level);
         } else {
             set(BEST_ASK, price);
+            set(Instruments.BEST_ASK_LEVEL, level);
         }
     }
 

@@ -61,6 +61,8 @@ public final class Instruments extends DenseTable {
     static final Column UPPER_EDGE = LAYOUT.derived("upperEdge", Layout.AMOUNT_BITS);
     static final Column BEST_BID = LAYOUT.derived("bestBid", Layout.AMOUNT_BITS);
     static final Column BEST_ASK = LAYOUT.derived("bestAsk", Layout.AMOUNT_BITS);
+    static final Column BEST_BID_LEVEL = LAYOUT.derived("bestBidLevel", Layout.ROW_BITS);
+    static final Column BEST_ASK_LEVEL = LAYOUT.derived("bestAskLevel", Layout.ROW_BITS);
     static final Column DRIFT = LAYOUT.derived("drift", Long.SIZE);
     static final Column QUORUM_UNTIL = LAYOUT.derived("quorumUntilNanos", Long.SIZE);
     static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);

@@ -6,10 +6,9 @@ import meridian.core.store.Column;
 import meridian.core.store.KeyedTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
-import meridian.protocol.sbe.Side;
 
 /**
- * The set of occupied prices, in order. A <i>rung</i> names a book, a side and a price, with better prices lower.
+ * The pages of {@link Levels}, in order. Here a <i>rung</i> is a page's key.
  *
  * <p>It is a tree of 64-bit masks: a bit of the lowest tier stands for a rung, and a bit of any other for a mask below
  * that is not empty. Only such masks are stored. Neighbouring prices share a mask, and no spread of prices, however
@@ -24,7 +23,7 @@ final class Ladder extends KeyedTable {
     private static final int SIDE_TIERS = 7;
 
     private static final int TIERS = SIDE_TIERS + 2;
-    private static final int RANK_BITS = SIDE_TIERS * TIER_BITS;
+    static final int RANK_BITS = SIDE_TIERS * TIER_BITS;
     private static final String WHOLE = "the ladder's tiers agree";
 
     private static final Layout LAYOUT = Layout.chained("ladder", 4);
@@ -34,20 +33,6 @@ final class Ladder extends KeyedTable {
         super(store, LAYOUT);
         // The bit stands for no book, and is never removed.
         set(insert(key(TIERS - 1, 0)), MASK, Long.MIN_VALUE);
-    }
-
-    static long rung(Instrument instrument, Side side, long price) {
-        return rung(instrument, side == Side.Sell ? 1 : 0, price);
-    }
-
-    /** @param sells 1 or 0 */
-    static long rung(Instrument instrument, int sells, long price) {
-        long ticks = price / instrument.tickSize();
-        return (2L * (instrument.id() + 1 - sells) << RANK_BITS) + (2 * sells - 1) * ticks;
-    }
-
-    static long price(Instrument instrument, Side side, long rung) {
-        return Math.abs(rung - rung(instrument, side, 0)) * instrument.tickSize();
     }
 
     void occupy(long rung) {
@@ -77,6 +62,10 @@ final class Ladder extends KeyedTable {
         }
     }
 
+    boolean isOccupied(long rung) {
+        return (mask(0, rung) & (1L << rung)) != 0;
+    }
+
     /** The next occupied rung on the same side of the same book, or 0. */
     long after(long rung) {
         long bit = rung;
@@ -92,17 +81,6 @@ final class Ladder extends KeyedTable {
         }
         invariant(below != 0, WHOLE);
         return 0;
-    }
-
-    /** For reading ahead: a guess at {@link #after}, which is 0 unless that is near. */
-    long peekAfter(long rung) {
-        long first = rung & -Long.SIZE;
-        long later = peek(peekRow(key(0, first)), MASK) & -2L << rung;
-        if (later == 0) {
-            first += Long.SIZE;
-            later = peek(peekRow(key(0, first)), MASK);
-        }
-        return later == 0 ? 0 : first | Long.numberOfTrailingZeros(later);
     }
 
     private long lowestUnder(int tier, long bit) {

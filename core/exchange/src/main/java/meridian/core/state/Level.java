@@ -1,59 +1,60 @@
 package meridian.core.state;
 
-import static meridian.core.store.Table.NONE;
-
-import meridian.core.store.Chains;
-import meridian.core.store.Column;
 import meridian.core.store.Cursor;
-import meridian.core.store.Layout;
 
-/** The queue of orders at one occupied price. All of it is derived from the orders. The key is its rung on the ladder. */
+/** The queue of orders at one price: a word for what they show, and one for the first and the last. All of it is derived from the orders. */
 final class Level extends Cursor {
-    private static final int WIDTH = 8;
-    static final Layout LAYOUT = Layout.chained("level", WIDTH);
-    static final Column QUANTITY = LAYOUT.derived("quantity", Long.SIZE);
-    static final Column FIRST = LAYOUT.derived("first", Layout.ROW_BITS);
-    static final Column LAST = LAYOUT.derived("last", Layout.ROW_BITS);
+    static final int WORDS = 2;
 
-    private final Chains byRung;
+    private int quantityWord;
 
     Level(Levels table) {
-        super(table, WIDTH);
-        byRung = table.chains();
+        super(table, Levels.WIDTH);
     }
 
-    Level moveTo(int row) {
-        moveTo(row, WIDTH);
+    Level moveTo(int level) {
+        moveTo(Levels.page(level), Levels.WIDTH);
+        quantityWord = WORDS * (level & Levels.PAIR_ONES);
         return this;
     }
 
-    /** Returns whether the rung is occupied. */
-    boolean find(long rung) {
-        for (int row = byRung.first(Chains.hash(rung)); row != NONE; row = byRung.next(row)) {
-            if (moveTo(row).key() == rung) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     long quantity() {
-        return get(QUANTITY);
+        return word(quantityWord);
     }
 
     long addQuantity(long change) {
-        return add(QUANTITY, change);
+        long quantity = Math.addExact(quantity(), change);
+        addToWord(quantityWord, change);
+        return quantity;
     }
 
-    void setFirst(int order) {
-        set(FIRST, order);
+    int first() {
+        return (int) word(quantityWord + 1);
     }
 
     int last() {
-        return getInt(LAST);
+        return (int) (word(quantityWord + 1) >>> Integer.SIZE);
+    }
+
+    void setFirst(int order) {
+        addToWord(quantityWord + 1, (long) order - first());
     }
 
     void setLast(int order) {
-        set(LAST, order);
+        addToWord(quantityWord + 1, ((long) order - last()) << Integer.SIZE);
+    }
+
+    // For reading ahead.
+
+    static long peekQuantity(Levels table, int level) {
+        return table.getLong(WORDS * level);
+    }
+
+    static int peekFirst(Levels table, int level) {
+        return (int) table.getLong(WORDS * level + 1);
+    }
+
+    static int peekLast(Levels table, int level) {
+        return (int) (table.getLong(WORDS * level + 1) >>> Integer.SIZE);
     }
 }

@@ -113,7 +113,7 @@ public final class Logins extends DenseTable {
 
     /** Returns how many numbers before the next have gone to session messages since the last report, and counts the next. */
     public long countSinceLastReport(int session, boolean nextIsReport) {
-        long count = get(check(session), SINCE_LAST_REPORT);
+        long count = get(checkUnlessTrusting(session), SINCE_LAST_REPORT);
         set(session, SINCE_LAST_REPORT, nextIsReport ? 0 : count + 1);
         return count;
     }

@@ -44,8 +44,8 @@ public final class OpenOrders {
     /** The order must be newer than its session's others on that book. */
     public void add(Ticket ticket) {
         Order order = ticket.order;
-        order.setEnrolled();
-        index.add(ticket.account, key(order), order.row());
+
+        index.add(ticket.account, key(order), order.instrument(), order.row());
         if (ticket.account.hasRings()) {
             bySession.add(ticket.account, order);
         }
@@ -63,7 +63,7 @@ public final class OpenOrders {
 
     void remove(Ticket ticket) {
         Order order = ticket.order;
-        index.remove(ticket.account, key(order), order.row());
+        index.remove(ticket.account, key(order), order.instrument(), order.row());
         if (ticket.account.hasRings()) {
             bySession.remove(ticket.account, order);
         }
@@ -82,8 +82,8 @@ public final class OpenOrders {
     /** Moves the cursor to the order, if it is open. */
     boolean find(Account account, int session, long orderRef, Order order) {
         long key = OrderIndex.orderKey(session, orderRef);
-        for (int slot = index.first(account, key); slot != OrderIndex.NO_SLOT; slot = index.next(account, key, slot)) {
-            if (order.moveTo(index.row(account, slot)).orderRef() == orderRef && order.session() == session) {
+        for (int others = 0, row; (row = index.find(account, key, others)) != NONE; others++) {
+            if (order.pickUp(row).orderRef() == orderRef && order.session() == session) {
                 return true;
             }
             invariant(key(order) == key, "an index leads to the record that it names");
@@ -109,7 +109,7 @@ public final class OpenOrders {
         return selected;
     }
 
-    /** The lowest ID above this one of a book on which the session may have orders, or 0 if there is surely none. */
+    /** The lowest ID above this one of a book on which the session may have orders, or 0 if there is surely none. A round begins with 0. */
     public int nextBook(Account account, int session, int instrument) {
         return account.hasRings() ? instrument + 1 : few.nextBook(account, session, instrument);
     }

@@ -11,214 +11,338 @@ import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 
-/** A resting order, or the incoming one while it is being matched. The key is the order ID. */
+/**
+ * An order in hand: a resting one, or the incoming one while it is being matched. The key is the order ID.
+ *
+ * <p>Unlike other cursors, it holds a copy of all but its links. A change reaches the row and the state hash only when it is
+ * {@link #save saved}, and an order that never rests never has a row. Most orders use only the first of the row's two cache lines.
+ */
 public final class Order extends Cursor {
     /** The columns that thread an order into one doubly linked list. */
     record Links(Column previous, Column next) {
-        static Links named(String list) {
+        static Links inWord(int word, String list) {
             return new Links(
-                    LAYOUT.derived(list + "Previous", Layout.ROW_BITS), LAYOUT.derived(list + "Next", Layout.ROW_BITS));
+                    LAYOUT.inWord(word).derived(list + "Previous", Layout.ROW_BITS),
+                    LAYOUT.inWord(word).derived(list + "Next", Layout.ROW_BITS));
         }
     }
 
     private static final int WIDTH = 16;
+    private static final int LINE = 8;
+
+    /** Of a session's requests or a book's messages: enough for a million a second over five centuries. */
+    private static final int COUNT_BITS = 54;
+
+    private static final int LOW_LEVEL_BITS = 24;
+
     static final Layout LAYOUT = new Layout("order", WIDTH);
+    static final Column ORDER_REF = LAYOUT.inWord(2).unsigned("orderRef", COUNT_BITS);
+    static final Column PRICE = LAYOUT.inWord(3).unsigned("price", Layout.AMOUNT_BITS);
+    static final Column OPEN = LAYOUT.inWord(4).unsigned("openQuantity", Layout.AMOUNT_BITS);
+    static final Column SHOWN = LAYOUT.inWord(8).atMost("shownQuantity", OPEN);
+    static final Column DISPLAY = LAYOUT.inWord(9).unsigned("displayQuantity", Layout.AMOUNT_BITS);
+    static final Column FILLED = LAYOUT.inWord(10).unsigned("filledQuantity", Layout.AMOUNT_BITS);
+    private static final Column RESERVED_MARK = LAYOUT.inWord(5).unsigned("reservedMark", Layout.AMOUNT_BITS);
+    private static final Column FILLED_VALUE = LAYOUT.inWord(11).number("filledValue");
+    private static final Column JOINED = LAYOUT.inWord(6).unsigned("joinedAtFeedNumber", COUNT_BITS);
+    static final Column SESSION = LAYOUT.inWord(3).unsigned("sessionId", Layout.ID_BITS);
+    static final Column ACCOUNT = LAYOUT.inWord(4).unsigned("accountId", Layout.ID_BITS);
+    static final Column INSTRUMENT = LAYOUT.inWord(2).unsigned("instrumentId", Layout.SHORT_ID_BITS);
+    static final Column SELLS = LAYOUT.inWord(3).unsigned("sells", Layout.FLAG_BITS);
+    private static final Column REDUCE_ONLY = LAYOUT.inWord(4).unsigned("reduceOnly", Layout.FLAG_BITS);
+    private static final Column TIME_IN_FORCE = LAYOUT.inWord(3).unsigned("timeInForce", Layout.ENUM_BITS);
+    private static final Column SELF_TRADE_RULE = LAYOUT.inWord(4).unsigned("selfTradeRule", Layout.ENUM_BITS);
+    private static final Column LOW_LEVEL = LAYOUT.inWord(5).derived("lowLevel", LOW_LEVEL_BITS);
+    private static final Column HIGH_LEVEL = LAYOUT.inWord(6).derived("highLevel", Layout.ROW_BITS - LOW_LEVEL_BITS);
+    static final Links QUEUE = Links.inWord(7, "queue");
 
-    // What relinking a neighbour or reading ahead needs comes first, on the cache line of the seal.
-    static final Links QUEUE = Links.named("queue");
-    static final Links OF_SESSION = Links.named("session");
-    static final Column LEVEL = LAYOUT.derived("level", Layout.ROW_BITS);
-    static final Column HOLDING = LAYOUT.derived("holding", Layout.ROW_BITS);
+    /** Until it is set, the second line holds only zeros. */
+    static final Column USES_SECOND_LINE = LAYOUT.inWord(7).derived("usesSecondLine", Layout.FLAG_BITS);
 
-    static final Column ORDER_REF = LAYOUT.number("orderRef");
-    static final Column PRICE = LAYOUT.unsigned("price", Layout.AMOUNT_BITS);
-    private static final Column OPEN = LAYOUT.unsigned("openQuantity", Layout.AMOUNT_BITS);
-    static final Column SHOWN = LAYOUT.unsigned("shownQuantity", Layout.AMOUNT_BITS);
-    private static final Column DISPLAY = LAYOUT.unsigned("displayQuantity", Layout.AMOUNT_BITS);
-    private static final Column FILLED = LAYOUT.unsigned("filledQuantity", Layout.AMOUNT_BITS);
-    private static final Column RESERVED_MARK = LAYOUT.unsigned("reservedMark", Layout.AMOUNT_BITS);
-    private static final Column FILLED_VALUE = LAYOUT.number("filledValue");
-    private static final Column JOINED = LAYOUT.number("joinedAtFeedNumber");
-    static final Column SESSION = LAYOUT.unsigned("sessionId", Layout.ID_BITS);
-    static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
-    static final Column INSTRUMENT = LAYOUT.unsigned("instrumentId", Layout.SHORT_ID_BITS);
-    static final Column SELLS = LAYOUT.unsigned("sells", Layout.FLAG_BITS);
-    private static final Column REDUCE_ONLY = LAYOUT.unsigned("reduceOnly", Layout.FLAG_BITS);
-    private static final Column TIME_IN_FORCE = LAYOUT.unsigned("timeInForce", Layout.ENUM_BITS);
-    private static final Column SELF_TRADE_RULE = LAYOUT.unsigned("selfTradeRule", Layout.ENUM_BITS);
-
-    private static final Column ENROLLED = LAYOUT.derived("enrolled", Layout.FLAG_BITS);
-    static final Links ICEBERGS = Links.named("iceberg");
-    static final Links REDUCING = Links.named("reduceOnly");
+    static final Links OF_SESSION = Links.inWord(12, "session");
+    static final Links ICEBERGS = Links.inWord(13, "iceberg");
+    static final Links REDUCING = Links.inWord(14, "reduceOnly");
 
     private static final TimeInForce[] TIMES_IN_FORCE = IntStream.range(0, 1 << Layout.ENUM_BITS)
             .mapToObj(value -> TimeInForce.get((short) value))
             .toArray(TimeInForce[]::new);
 
     private final Orders table;
+    private boolean hasRow;
+
+    /** What the row weighs in the state hash. */
+    private long savedWeight;
+
+    private long id;
+    private long orderRef;
+    private long price;
+    private long open;
+    private long shown;
+    private long display;
+    private long filled;
+    private long filledValue;
+    private long reservedMark;
+    private long joined;
+    private int session;
+    private int account;
+    private int instrument;
+    private int sells;
+    private int reduceOnly;
+    private int timeInForce;
+    private int selfTradeRule;
+    private int level;
 
     public Order(Orders table) {
         super(table, WIDTH);
         this.table = table;
     }
 
+    /** For reading only. */
     public Order moveTo(int row) {
-        moveTo(row, WIDTH);
+        locate(row, WIDTH);
+        hasRow = true;
+        id = key();
+        orderRef = get(ORDER_REF);
+        instrument = getInt(INSTRUMENT);
+        price = get(PRICE);
+        session = getInt(SESSION);
+        sells = getInt(SELLS);
+        timeInForce = getInt(TIME_IN_FORCE);
+        open = shown = get(OPEN);
+        account = getInt(ACCOUNT);
+        reduceOnly = getInt(REDUCE_ONLY);
+        selfTradeRule = getInt(SELF_TRADE_RULE);
+        reservedMark = get(RESERVED_MARK);
+        joined = get(JOINED);
+        level = (getInt(HIGH_LEVEL) << LOW_LEVEL_BITS) | getInt(LOW_LEVEL);
+        if (is(USES_SECOND_LINE)) {
+            readSecondLine();
+        } else {
+            check(LINE);
+            display = filled = filledValue = 0;
+        }
+        return this;
+    }
+
+    private void readSecondLine() {
+        check(WIDTH);
+        shown = open - get(SHOWN);
+        display = get(DISPLAY);
+        filled = get(FILLED);
+        filledValue = get(FILLED_VALUE);
+    }
+
+    /** For an order that may be changed or removed. */
+    Order pickUp(int row) {
+        savedWeight = moveTo(row).weight();
         return this;
     }
 
     /** An order with nothing open yet. The venue's own orders, such as liquidations, stay like this: they have no session. */
-    void create(long orderId, int account, int instrument, Side side, long price, int holding) {
-        moveToNew(table, orderId, WIDTH);
-        hashIn(fill(ACCOUNT, account)
-                + fill(INSTRUMENT, instrument)
-                + fill(SELLS, side == Side.Sell ? 1 : 0)
-                + fill(PRICE, price)
-                + fill(HOLDING, holding));
+    void create(long orderId, int account, int instrument, Side side, long price) {
+        this.id = orderId;
+        this.account = account;
+        this.instrument = instrument;
+        this.sells = Sides.sells(side);
+        this.price = price;
+        hasRow = false;
+        savedWeight = orderRef = open = shown = display = filled = filledValue = reservedMark = joined = 0;
+        session = reduceOnly = timeInForce = selfTradeRule = level = 0;
     }
 
     /** Follows {@link #create}, once. */
     public void setOrigin(int session, long orderRef, TimeInForce timeInForce, SelfTradeRule selfTradeRule) {
-        hashIn(fill(SESSION, session)
-                + fill(ORDER_REF, orderRef)
-                + fill(TIME_IN_FORCE, timeInForce.value())
-                + fill(SELF_TRADE_RULE, selfTradeRule.value()));
+        this.session = session;
+        this.orderRef = orderRef;
+        this.timeInForce = timeInForce.value();
+        this.selfTradeRule = selfTradeRule.value();
     }
 
-    /** Few orders have any. */
     public void setConditions(boolean reduceOnly, long display) {
-        if (reduceOnly || display != 0) {
-            set(REDUCE_ONLY, reduceOnly);
-            set(DISPLAY, display);
+        this.reduceOnly = reduceOnly ? 1 : 0;
+        this.display = display;
+    }
+
+    /** Whether it has ever rested. */
+    public boolean hasRow() {
+        return hasRow;
+    }
+
+    void takeRow() {
+        moveToNew(table, id, WIDTH);
+        hasRow = true;
+    }
+
+    /** Must follow the changes to an order that stays on the book. */
+    public void save() {
+        setWord(ORDER_REF.word(), ORDER_REF.pack(orderRef) | INSTRUMENT.pack(instrument));
+        setWord(
+                PRICE.word(),
+                PRICE.pack(price) | SESSION.pack(session) | SELLS.pack(sells) | TIME_IN_FORCE.pack(timeInForce));
+        setWord(
+                OPEN.word(),
+                OPEN.pack(open)
+                        | ACCOUNT.pack(account)
+                        | REDUCE_ONLY.pack(reduceOnly)
+                        | SELF_TRADE_RULE.pack(selfTradeRule));
+        setWord(RESERVED_MARK.word(), RESERVED_MARK.pack(reservedMark) | LOW_LEVEL.pack(level & LOW_LEVEL.ones()));
+        setWord(JOINED.word(), JOINED.pack(joined) | HIGH_LEVEL.pack(level >>> LOW_LEVEL_BITS));
+        if ((display | filled) != 0) {
+            saveSecondLine();
+        }
+        long weight = weight();
+        hashIn(weight - savedWeight);
+        savedWeight = weight;
+    }
+
+    private void saveSecondLine() {
+        set(USES_SECOND_LINE, true);
+        setWord(SHOWN.word(), SHOWN.pack(open - shown));
+        setWord(DISPLAY.word(), DISPLAY.pack(display));
+        setWord(FILLED.word(), FILLED.pack(filled));
+        setWord(FILLED_VALUE.word(), filledValue);
+    }
+
+    /** Column by column, since a loop takes several times as long. A snapshot would notice one left out. */
+    private long weight() {
+        return orderRef * ORDER_REF.weight()
+                + price * PRICE.weight()
+                + open * OPEN.weight()
+                + shown * SHOWN.weight()
+                + display * DISPLAY.weight()
+                + filled * FILLED.weight()
+                + filledValue * FILLED_VALUE.weight()
+                + reservedMark * RESERVED_MARK.weight()
+                + joined * JOINED.weight()
+                + session * SESSION.weight()
+                + account * ACCOUNT.weight()
+                + instrument * INSTRUMENT.weight()
+                + sells * SELLS.weight()
+                + reduceOnly * REDUCE_ONLY.weight()
+                + timeInForce * TIME_IN_FORCE.weight()
+                + selfTradeRule * SELF_TRADE_RULE.weight();
+    }
+
+    void remove() {
+        invariant(open == 0 && shown == 0 && !isResting(), "a finished order has nothing open");
+        if (is(USES_SECOND_LINE)) {
+            recycle(table, savedWeight, WIDTH);
+        } else {
+            recycle(table, savedWeight, LINE);
         }
     }
 
-    /** Weighs column by column, since a loop takes several times as long. A snapshot would notice one left out. */
-    void remove() {
-        invariant(open() == 0 && shown() == 0 && !isResting(), "a finished order has nothing open");
-        long weight = weigh(ORDER_REF)
-                + weigh(PRICE)
-                + weigh(DISPLAY)
-                + weigh(RESERVED_MARK)
-                + weigh(FILLED)
-                + weigh(FILLED_VALUE)
-                + weigh(JOINED)
-                + weigh(SESSION)
-                + weigh(ACCOUNT)
-                + weigh(INSTRUMENT)
-                + weigh(SELLS)
-                + weigh(REDUCE_ONLY)
-                + weigh(TIME_IN_FORCE)
-                + weigh(SELF_TRADE_RULE);
-        recycle(table, weight, WIDTH);
-    }
-
     public long id() {
-        return key();
+        return id;
     }
 
     public long orderRef() {
-        return get(ORDER_REF);
+        return orderRef;
     }
 
     public int session() {
-        return getInt(SESSION);
+        return session;
     }
 
     public int account() {
-        return getInt(ACCOUNT);
+        return account;
     }
 
     public int instrument() {
-        return getInt(INSTRUMENT);
+        return instrument;
     }
 
     public Side side() {
-        return Sides.of(getInt(SELLS));
+        return Sides.of(sells);
     }
 
     public TimeInForce timeInForce() {
-        return TIMES_IN_FORCE[getInt(TIME_IN_FORCE)];
+        return TIMES_IN_FORCE[timeInForce];
     }
 
     public SelfTradeRule selfTradeRule() {
-        return SelfTradeRule.get((short) get(SELF_TRADE_RULE));
+        return SelfTradeRule.get((short) selfTradeRule);
     }
 
     public boolean isReduceOnly() {
-        return is(REDUCE_ONLY);
-    }
-
-    public long display() {
-        return get(DISPLAY);
-    }
-
-    public long price() {
-        return get(PRICE);
-    }
-
-    public void setPrice(long price) {
-        set(PRICE, price);
-    }
-
-    /** For a perpetual: the worst mark against which the order's loss is held. */
-    public long reservedMark() {
-        return get(RESERVED_MARK);
-    }
-
-    public void setReservedMark(long mark) {
-        set(RESERVED_MARK, mark);
+        return reduceOnly != 0;
     }
 
     /** Whether the venue made it, to close a position. */
     public boolean isImposed() {
-        return session() == 0;
+        return session == 0;
+    }
+
+    public long display() {
+        return display;
+    }
+
+    public long price() {
+        return price;
+    }
+
+    public void setPrice(long price) {
+        this.price = price;
+    }
+
+    /** For a perpetual: the worst mark against which the order's loss is held. */
+    public long reservedMark() {
+        return reservedMark;
+    }
+
+    public void setReservedMark(long reservedMark) {
+        this.reservedMark = reservedMark;
     }
 
     public long open() {
-        return get(OPEN);
+        return open;
     }
 
-    public void setOpen(long quantity) {
-        set(OPEN, quantity);
+    public void setOpen(long open) {
+        this.open = open;
     }
 
     public long filled() {
-        return get(FILLED);
+        return filled;
     }
 
     public long filledValue() {
-        return get(FILLED_VALUE);
+        return filledValue;
     }
 
     public void addFill(long quantity, long notional) {
-        add(FILLED, quantity);
-        add(FILLED_VALUE, notional);
+        filled += quantity;
+        filledValue = Math.addExact(filledValue, notional);
     }
 
     public long shown() {
-        return get(SHOWN);
+        return shown;
     }
 
-    void setShown(long quantity) {
-        set(SHOWN, quantity);
+    void setShown(long shown) {
+        this.shown = shown;
     }
 
     /** The number of the feed message that added the order to its level. It puts queue order into the state hash. */
     public long joined() {
-        return get(JOINED);
+        return joined;
     }
 
-    void setJoined(long feedNumber) {
-        set(JOINED, feedNumber);
+    void setJoined(long joined) {
+        this.joined = joined;
     }
 
     public boolean isResting() {
-        return is(LEVEL);
+        return level != NONE;
     }
 
     int level() {
-        return getInt(LEVEL);
+        return level;
+    }
+
+    /** For reading ahead. */
+    static int peekLevel(Orders table, int row) {
+        return (int) ((table.peek(row, HIGH_LEVEL) << LOW_LEVEL_BITS) | table.peek(row, LOW_LEVEL));
     }
 
     /** The row of the order in front of it at its price, or {@code NONE}. */
@@ -232,30 +356,13 @@ public final class Order extends Cursor {
 
     /** It is the last at that level now. Its neighbour and the level are the caller's to tell. */
     void joinLevel(int level, int ahead) {
-        set(LEVEL, level);
+        this.level = level;
         set(QUEUE.previous(), ahead);
         set(QUEUE.next(), NONE);
+        save();
     }
 
     void leaveLevel() {
-        set(LEVEL, NONE);
-    }
-
-    /** The row of the position that it counts in, or of the balance that it holds some of. */
-    int holding() {
-        return getInt(HOLDING);
-    }
-
-    void setHolding(int row) {
-        set(HOLDING, row);
-    }
-
-    /** Whether {@link OpenOrders} knows of it. An order that never rests is spared that. */
-    public boolean isEnrolled() {
-        return is(ENROLLED);
-    }
-
-    void setEnrolled() {
-        set(ENROLLED, true);
+        level = NONE;
     }
 }

@@ -15,11 +15,11 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
         int row = order.row();
         int newest = newest(account, session(row), order.instrument());
         if (newest == NONE) {
-            index.add(account, key(order), row);
-            orders.set(row, links.next(), row);
+            index.add(account, key(order), order.instrument(), row);
+            orders.setLink(row, links.next(), row);
         } else {
-            index.move(account, key(order), newest, row);
-            orders.set(row, links.next(), next(newest));
+            index.move(account, key(order), order.instrument(), newest, row);
+            orders.setLink(row, links.next(), next(newest));
             orders.link(links, newest, row);
         }
     }
@@ -29,13 +29,13 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
         int previous = (int) orders.get(row, links.previous());
         int next = next(row);
         if (next == row) {
-            index.remove(account, key(order), row);
+            index.remove(account, key(order), order.instrument(), row);
         } else if (previous == NONE) {
-            orders.set(newest(account, session(row), order.instrument()), links.next(), next);
-            orders.set(next, links.previous(), NONE);
+            orders.setLink(newest(account, session(row), order.instrument()), links.next(), next);
+            orders.setLink(next, links.previous(), NONE);
         } else if (orders.get(next, links.previous()) == NONE) {
-            index.move(account, key(order), row, previous);
-            orders.set(previous, links.next(), next);
+            index.move(account, key(order), order.instrument(), row, previous);
+            orders.setLink(previous, links.next(), next);
         } else {
             orders.link(links, previous, next);
         }
@@ -57,9 +57,9 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
 
     private int newest(Account account, int session, int instrument) {
         long key = OrderIndex.ringKey(session, instrument);
-        for (int slot = index.first(account, key); slot != OrderIndex.NO_SLOT; slot = index.next(account, key, slot)) {
-            if (session(index.row(account, slot)) == session) {
-                return index.row(account, slot);
+        for (int others = 0, row; (row = index.find(account, key, others)) != NONE; others++) {
+            if (session(row) == session && orders.get(row, Order.INSTRUMENT) == instrument) {
+                return row;
             }
         }
         return NONE;

@@ -2,6 +2,7 @@ package meridian.core.state;
 
 import java.util.List;
 import java.util.function.IntConsumer;
+import meridian.core.store.Column;
 import meridian.core.store.Layout;
 import meridian.core.store.PooledTable;
 import meridian.core.store.Records;
@@ -40,11 +41,17 @@ public final class Orders extends PooledTable {
     /** Makes two orders neighbours. Either may be {@link #NONE}, which makes the other an end of the list. */
     void link(Order.Links list, int ahead, int behind) {
         if (ahead != NONE) {
-            set(ahead, list.next(), behind);
+            setLink(ahead, list.next(), behind);
         }
         if (behind != NONE) {
-            set(behind, list.previous(), ahead);
+            setLink(behind, list.previous(), ahead);
         }
+    }
+
+    /** For any list but the queue. */
+    void setLink(int row, Column link, int to) {
+        set(row, Order.USES_SECOND_LINE, true);
+        set(row, link, to);
     }
 
     @Override
@@ -57,6 +64,7 @@ public final class Orders extends PooledTable {
         if (restored == null) {
             restored = new Ticket(state);
         }
+        set(row, Order.USES_SECOND_LINE, is(row, Order.DISPLAY) || is(row, Order.FILLED));
         restored.restore(row);
         state.books.enqueue(restored.instrument(), restored.order);
     }

@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import meridian.core.store.Buckets;
 import meridian.core.store.Numbers;
 
 /** The part of a {@link Prefetch} that goes from a session and an order's reference to its account and its index entry. */
@@ -47,7 +48,7 @@ final class OwnersPrefetch {
             blocks[place] = Account.peekIndexBlock(state.accounts, accounts.values[place]);
         }
         for (int place = 0; place < count; place++) {
-            entries[place] = index.peekHome(blocks[place], keys[place]);
+            entries[place] = index.buckets.getLong(Buckets.home(blocks[place], keys[place]));
         }
     }
 
@@ -64,7 +65,7 @@ final class OwnersPrefetch {
     }
 
     int order(int place) {
-        return index.peekRow(blocks[place], keys[place], entries[place]);
+        return index.buckets.peek(blocks[place], keys[place]);
     }
 
     void clear() {

@@ -2,7 +2,6 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
-import meridian.core.store.AccountCursor;
 import meridian.core.store.Column;
 import meridian.core.store.Layout;
 import meridian.protocol.sbe.Side;
@@ -23,16 +22,20 @@ public final class Position extends AccountCursor {
     }
 
     public Position find(int account, int instrument) {
-        find(account, instrument, WIDTH);
+        moveTo(table.locate(account, instrument), account, instrument, WIDTH);
         return this;
     }
 
+    void find(Account account, int instrument) {
+        moveTo(table.find(account.holdingsBlock(), instrument), account.id(), instrument, WIDTH);
+    }
+
     /** Follows {@link #find} with the same IDs. */
-    void addIfAbsent(int account, int instrument) {
+    void addIfAbsent(Account account, int instrument) {
         addIfAbsent(account, instrument, WIDTH);
     }
 
-    void moveTo(int row) {
+    public void moveTo(int row) {
         moveTo(row, WIDTH);
     }
 
@@ -71,7 +74,7 @@ public final class Position extends AccountCursor {
     }
 
     public long open(Side side) {
-        return side == Side.Buy ? buys() : sells();
+        return Sides.pick(side, buys(), sells());
     }
 
     /** The part of that which is reduce-only. */
@@ -94,11 +97,8 @@ public final class Position extends AccountCursor {
     }
 
     public void addOpen(Side side, long change, boolean reduceOnly) {
-        if (side == Side.Buy) {
-            add(BUYS, change);
-        } else {
-            add(SELLS, change);
-        }
+        add(BUYS, Sides.pick(side, change, 0));
+        add(SELLS, Sides.pick(side, 0, change));
         if (reduceOnly) {
             add(REDUCE_ONLY, Sides.signed(side, change));
         }
@@ -111,10 +111,10 @@ public final class Position extends AccountCursor {
     }
 
     /** Another of the account's orders, ending in the same record, may have removed it already. */
-    void removeIfFlat() {
+    void removeIfFlat(Account account) {
         if ((size() | buys() | sells()) == 0 && exists()) {
             invariant((cost() | paidFundingIndex() | reduceOnly()) == 0, "a flat position leaves nothing behind");
-            remove(WIDTH);
+            remove(account, WIDTH);
         }
     }
 }

@@ -1,6 +1,5 @@
 package meridian.core.state;
 
-import meridian.core.store.AccountTable;
 import meridian.core.store.Store;
 
 /** The table of {@link Position}s. */
@@ -10,8 +9,8 @@ public final class Positions extends AccountTable {
     private final Position asked = new Position(this);
     private final Account owner;
 
-    Positions(Store store, Accounts accounts) {
-        super(store, Position.LAYOUT, accounts, accounts.places);
+    Positions(Store store, Accounts accounts, HoldingIndex index) {
+        super(store, Position.LAYOUT, accounts, index, HoldingIndex.POSITION);
         owner = new Account(accounts);
         holders = new Holders(this, accounts.places);
     }

@@ -4,6 +4,7 @@ import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Chains;
 import meridian.core.store.Numbers;
+import meridian.protocol.sbe.Side;
 
 /**
  * Brings into the cache what a few coming requests will need, and changes nothing.
@@ -14,8 +15,11 @@ import meridian.core.store.Numbers;
  * in a tight loop. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
+    /** As many requests as leave room for the orders of a long sweep. */
+    public static final int FOR_A_SWEEP = 128;
+
     /** The most open orders that are fetched, for each request on average. */
-    private static final int ORDERS = 3;
+    private static final int ORDERS = 4;
 
     private final Instruments instruments;
     private final Accounts accounts;
@@ -36,14 +40,19 @@ public final class Prefetch {
     private final Numbers placing;
     private final Numbers changing;
 
-    private final Numbers books;
-    /** The rows of the orders that are named by a request, and then of those that a taker will meet. */
+    /** The rows of the orders that are named by a request, and then of those that will be met or cancelled unasked. */
     private final Numbers changed;
 
-    private final Numbers restingLevels;
-
-    private final Numbers leftLevels;
+    private final Numbers books;
     private final Numbers neighbours;
+    private final Numbers secondLines;
+    private final Numbers touchedLevels;
+    private final Numbers pages;
+
+    /** Of the orders that will rest. */
+    private final long[] rungs;
+
+    private int resting;
 
     public Prefetch(State state, int requests) {
         capacity = ORDERS * requests;
@@ -54,25 +63,26 @@ public final class Prefetch {
         owners = new OwnersPrefetch(state, capacity);
         rings = new OwnersPrefetch(state, requests + capacity);
         holdings = new HoldingsPrefetch(state, requests + capacity);
-        sweeps = new SweepPrefetch(state, requests);
+        sweeps = new SweepPrefetch(state, requests, capacity);
         prices = new long[requests];
         quantities = new long[requests];
         sells = new int[requests];
         placing = new Numbers(requests);
         changing = new Numbers(requests);
-        books = new Numbers(capacity);
         changed = new Numbers(capacity);
-        restingLevels = new Numbers(requests);
-
-        leftLevels = new Numbers(capacity);
-        neighbours = new Numbers(4 * capacity);
+        books = new Numbers(capacity);
+        neighbours = new Numbers(2 * capacity + requests);
+        secondLines = new Numbers(capacity);
+        touchedLevels = new Numbers(requests + capacity);
+        pages = new Numbers(requests + capacity);
+        rungs = new long[requests];
     }
 
-    public void expectOrder(int session, long orderRef, int instrument, boolean selling, long price, long quantity) {
+    public void expectOrder(int session, long orderRef, int instrument, Side side, long price, long quantity) {
         int place = owners.expect(session, orderRef);
         placing.add(place);
         books.add(instrument);
-        sells[place] = selling ? 1 : 0;
+        sells[place] = Sides.sells(side);
         quantities[place] = quantity;
         prices[place] = price;
     }
@@ -87,26 +97,37 @@ public final class Prefetch {
         prices[place] = price;
     }
 
+    /** For the requests that are expected. */
     public void run() {
         if (placing.size + changing.size > 1) {
             instruments.touchWhole(books);
             owners.run();
+            for (int index = 0; index < changing.size; index++) {
+                changed.add(owners.order(changing.values[index]));
+            }
+            orders.touch(changed, 0);
             listPlaced();
-            int joinedRings = rings.size();
-            listNamed();
-            sweeps.run(changed, capacity);
-            touchAroundChanged();
-            listChanges();
-            owners.run();
-            rings.run();
-            touchQueueEnds(joinedRings);
-            holdings.run();
+            listReplaced();
+            owners.clear();
+            fetchAroundChanged();
         }
         owners.clear();
-        rings.clear();
         placing.clear();
         changing.clear();
         books.clear();
+    }
+
+    /** For a walk down one side of a book that no request announces. */
+    public void beforeSweep(Instrument instrument, Side restingSide, long limit, long quantity) {
+        sweeps.expect(instrument, restingSide, limit, quantity);
+        fetchAroundChanged();
+    }
+
+    void beforeCancelling(Numbers rows) {
+        for (int index = 0; index < rows.size; index++) {
+            changed.add(rows.values[index]);
+        }
+        fetchAroundChanged();
     }
 
     private void listPlaced() {
@@ -114,8 +135,8 @@ public final class Prefetch {
             int place = placing.values[index];
             Instrument instrument = instruments.peek(books.values[index]);
             if (instrument != null) {
-                holdings.expectOrder(owners.account(place), instrument, sells[place]);
-                listArrival(owners.account(place), instrument, sells[place], prices[place], quantities[place]);
+                int trades = listArrival(instrument, sells[place], prices[place], quantities[place]);
+                holdings.expect(owners.account(place), instrument, sells[place], trades);
                 if (Account.peekHasRings(accounts, owners.account(place))) {
                     rings.expectRing(owners.session(place), instrument.id());
                 }
@@ -123,77 +144,114 @@ public final class Prefetch {
         }
     }
 
-    private void listArrival(int account, Instrument instrument, int sells, long price, long quantity) {
-        long best = instrument.bestPriceFacing(sells);
-        if (best != 0 && (price == 0 || (price - best) * (1 - 2 * sells) >= 0)) {
-            holdings.expectTrade(account, instrument);
-            long last = price == 0 ? Long.MAX_VALUE : Ladder.rung(instrument, 1 - sells, price);
-            sweeps.expect(Ladder.rung(instrument, 1 - sells, best), last, quantity);
-        } else {
-            restingLevels.add(Chains.hash(Ladder.rung(instrument, sells, price)));
+    private void listReplaced() {
+        neighbours.clear();
+        for (int index = 0; index < changing.size; index++) {
+            neighbours.addIf((int) (-prices[changing.values[index]] >>> (Long.SIZE - 1)), index);
+        }
+        for (int next = 0; next < neighbours.size; next++) {
+            int order = changed.values[neighbours.values[next]];
+            long price = prices[changing.values[neighbours.values[next]]];
+            Instrument instrument = instruments.peek((int) orders.peek(order, Order.INSTRUMENT));
+            if (instrument != null) {
+                listArrival(instrument, (int) orders.peek(order, Order.SELLS), price, orders.peek(order, Order.OPEN));
+            }
         }
     }
 
-    private void listNamed() {
-        changed.clear();
-        for (int index = 0; index < changing.size; index++) {
-            changed.add(owners.order(changing.values[index]));
+    /** Returns 1 if it will trade, and 0 if it will rest. */
+    private int listArrival(Instrument instrument, int sells, long price, long quantity) {
+        Side facing = Sides.of(1 - sells);
+        long best = instrument.bestPrice(facing);
+        if (best != 0 && (price == 0 || (price - best) * (1 - 2 * sells) >= 0)) {
+            sweeps.expect(instrument, facing, price, quantity);
+            return 1;
         }
+        rungs[resting++] = Levels.rung(instrument, sells, price);
+        return 0;
+    }
+
+    private void fetchAroundChanged() {
+        int joinedRings = rings.size();
+        listJoinedLevels();
+        sweeps.run(changed, capacity);
+        listAroundChanged();
+        orders.touch(neighbours, 0);
+        orders.touch(secondLines, 1);
+        levels.touch(pages, 0);
+        levels.touchWords(touchedLevels, Level.WORDS, 0);
+        owners.run();
+        touchQueueEnds();
+        touchRings(joinedRings);
+        holdings.run();
+        orders.touchFree(resting - changed.size);
+        resting = 0;
+        changed.clear();
         owners.clear();
     }
 
-    private void touchAroundChanged() {
-        orders.touch(changed, 0);
-        orders.touch(changed, 1);
-        books.clear();
+    private void listJoinedLevels() {
+        pages.clear();
+        for (int index = 0; index < resting; index++) {
+            pages.add(Chains.hash(Levels.pageKey(rungs[index])));
+        }
+        levels.chains().findHeads(pages);
+        touchedLevels.clear();
+        for (int index = 0; index < resting; index++) {
+            touchedLevels.add(Levels.level(pages.values[index], rungs[index]));
+        }
+    }
+
+    private void listAroundChanged() {
+        neighbours.clear();
+        secondLines.clear();
         for (int index = 0; index < changed.size; index++) {
             int order = changed.values[index];
-            books.add((int) orders.peek(order, Order.INSTRUMENT));
-            leftLevels.add((int) orders.peek(order, Order.LEVEL));
+            int level = Order.peekLevel(orders, order);
+            touchedLevels.add(level);
+            pages.add(Levels.page(level));
             neighbours.add((int) orders.peek(order, Order.QUEUE.previous()));
             neighbours.add((int) orders.peek(order, Order.QUEUE.next()));
-            neighbours.add((int) orders.peek(order, Order.OF_SESSION.previous()));
-            neighbours.add((int) orders.peek(order, Order.OF_SESSION.next()));
-        }
-        instruments.touchWhole(books);
-        orders.touch(neighbours, 0);
-        levels.touch(leftLevels, 0);
-        neighbours.clear();
-        leftLevels.clear();
-    }
-
-    private void listChanges() {
-        for (int index = 0; index < changed.size; index++) {
-            int order = changed.values[index];
-            Instrument instrument = instruments.peek(books.values[index]);
-            if (instrument == null) {
-                continue;
-            }
-            int account = (int) orders.peek(order, Order.ACCOUNT);
-            holdings.expectRelease(account, instrument, (int) orders.peek(order, Order.HOLDING));
-            if (orders.peek(order, Order.OF_SESSION.next()) != NONE) {
-                rings.expectRing((int) orders.peek(order, Order.SESSION), instrument.id());
-            }
-            if (index >= changing.size) {
+            secondLines.addIf((int) orders.peek(order, Order.USES_SECOND_LINE), order);
+            int unnamed = index < changing.size ? 0 : 1;
+            if (unnamed == 1) {
                 owners.expect((int) orders.peek(order, Order.SESSION), orders.peek(order, Order.ORDER_REF));
-                holdings.expectTrade(account, instrument);
-            } else if (prices[changing.values[index]] != 0) {
-                int sells = (int) orders.peek(order, Order.SELLS);
-                restingLevels.add(Chains.hash(Ladder.rung(instrument, sells, prices[changing.values[index]])));
+            }
+            Instrument instrument = instruments.peek((int) orders.peek(order, Order.INSTRUMENT));
+            if (instrument != null) {
+                holdings.expect(
+                        (int) orders.peek(order, Order.ACCOUNT),
+                        instrument,
+                        (int) orders.peek(order, Order.SELLS),
+                        unnamed);
             }
         }
     }
 
-    private void touchQueueEnds(int joinedRings) {
-        levels.chains().touchRows(restingLevels);
-        for (int index = 0; index < restingLevels.size; index++) {
-            neighbours.add((int) levels.peek(restingLevels.values[index], Level.LAST));
+    private void touchQueueEnds() {
+        neighbours.clear();
+        for (int index = 0; index < resting; index++) {
+            neighbours.add(Level.peekLast(levels, touchedLevels.values[index]));
         }
-        for (int index = 0; index < joinedRings; index++) {
+        orders.touch(neighbours, 0);
+    }
+
+    private void touchRings(int joined) {
+        neighbours.clear();
+        for (int index = 0; index < secondLines.size; index++) {
+            int order = secondLines.values[index];
+            if (orders.peek(order, Order.OF_SESSION.next()) != NONE) {
+                neighbours.add((int) orders.peek(order, Order.OF_SESSION.previous()));
+                neighbours.add((int) orders.peek(order, Order.OF_SESSION.next()));
+                rings.expectRing((int) orders.peek(order, Order.SESSION), (int) orders.peek(order, Order.INSTRUMENT));
+            }
+        }
+        rings.run();
+        for (int index = 0; index < joined; index++) {
             neighbours.add(rings.order(index));
         }
         orders.touch(neighbours, 0);
-        neighbours.clear();
-        restingLevels.clear();
+        orders.touch(neighbours, 1);
+        rings.clear();
     }
 }

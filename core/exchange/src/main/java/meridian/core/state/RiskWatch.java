@@ -37,7 +37,7 @@ public final class RiskWatch extends DenseTable {
     }
 
     public boolean isCurrent() {
-        return venue.nowNanos() - get(check(ROW), SEEN) <= CURRENT_NANOS;
+        return venue.nowNanos() - get(checkUnlessTrusting(ROW), SEEN) <= CURRENT_NANOS;
     }
 
     /** Returns the ID after which the core's own roll call goes on, and moves that on by so many, or back to the start. */

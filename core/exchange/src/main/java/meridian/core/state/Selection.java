@@ -56,18 +56,16 @@ public final class Selection {
             taken = 0;
             oldest.clear();
             while (size > 0 && oldest.size < GROUP) {
-                int row = pop();
-                oldest.add(row);
-                prefetch.expectCancel((int) table.peek(row, Order.SESSION), table.peek(row, Order.ORDER_REF));
+                oldest.add(pop());
             }
-            prefetch.run();
+            prefetch.beforeCancelling(oldest);
         }
         return oldest.values[taken++];
     }
 
     private void keepWanted() {
         table.touch(offered, 0);
-        table.touch(offered, 1);
+
         for (int index = 0; index < offered.size; index++) {
             if (wanted.test(order.moveTo(offered.values[index]))) {
                 push(order.id(), order.row());

@@ -2,15 +2,23 @@ package meridian.core.state;
 
 import meridian.protocol.sbe.Side;
 
+/** By arithmetic, since a branch on the side would be a coin toss. */
 public final class Sides {
+    private static final Side[] BY_SELLS = {Side.Buy, Side.Sell};
+
     private Sides() {}
 
     static Side of(int sells) {
-        return sells == 0 ? Side.Buy : Side.Sell;
+        return BY_SELLS[sells & 1];
+    }
+
+    /** Is 1 for a sell and 0 for a buy. */
+    public static int sells(Side side) {
+        return side.ordinal() & 1;
     }
 
     public static Side opposite(Side side) {
-        return side == Side.Buy ? Side.Sell : Side.Buy;
+        return of(~sells(side));
     }
 
     /** The side that closes a position of this size. */
@@ -19,11 +27,15 @@ public final class Sides {
     }
 
     public static long signed(Side side, long quantity) {
-        return side == Side.Buy ? quantity : -quantity;
+        return (1 - 2 * sells(side)) * quantity;
+    }
+
+    public static long pick(Side side, long ifBuy, long ifSell) {
+        return ifBuy + sells(side) * (ifSell - ifBuy);
     }
 
     /** Whether an order on this side with this limit would trade at the price. */
     public static boolean reaches(Side side, long limit, long price) {
-        return side == Side.Buy ? limit >= price : limit <= price;
+        return signed(side, limit - price) >= 0;
     }
 }

@@ -34,8 +34,9 @@ public final class State {
     public final AccountSet changed = new AccountSet(store);
 
     public final TouchedAccounts touched = new TouchedAccounts();
-    public final Balances balances = store.add(new Balances(store, accounts, assets, changed, touched));
-    public final Positions positions = store.add(new Positions(store, accounts));
+    final HoldingIndex holdings = new HoldingIndex(store, accounts);
+    public final Balances balances = store.add(new Balances(store, accounts, holdings, assets, changed, touched));
+    public final Positions positions = store.add(new Positions(store, accounts, holdings));
     final Levels levels = store.add(new Levels(store));
     public final Orders orders = store.add(new Orders(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));

@@ -42,7 +42,7 @@ public final class Storage extends DenseTable {
     }
 
     public DiskLevel diskLevel() {
-        return DiskLevel.get((short) get(check(ROW), DISK_LEVEL));
+        return DiskLevel.get((short) get(checkUnlessTrusting(ROW), DISK_LEVEL));
     }
 
     void setDiskLevel(DiskLevel level) {

@@ -1,94 +1,100 @@
 package meridian.core.state;
 
-import static meridian.core.store.Table.NONE;
-
-import meridian.core.store.Chains;
 import meridian.core.store.Numbers;
+import meridian.protocol.sbe.Side;
 
 /**
  * The part of a {@link Prefetch} that finds the resting orders which takers will meet. All the takers on one side of one
- * book count as one <i>sweep</i>, since each begins where the last ended. The sweeps advance together, an order at a time.
+ * book count as one <i>sweep</i>, since each begins where the last ended. It first finds the levels that the sweeps will reach,
+ * and then walks all their queues side by side.
  */
 final class SweepPrefetch {
     private final Orders orders;
     private final Levels levels;
 
-    // For each sweep: its next order, or NONE if that is the first of its level; that level; its limit; what it still
-    // wants.
-    private final Numbers rows;
-    private final long[] rungs;
+    /** By side of a book: its sweep, unless that is another side's. */
+    private final short[] sweepOfSide = new short[2 * (Instruments.MAX_ID + 1)];
+
+    // For each sweep: its next level, its limit, and what it still wants.
+    private final Numbers sweeps;
     private final long[] lastRungs;
     private final long[] wanted;
-    private final Numbers levelHashes;
 
-    SweepPrefetch(State state, int takers) {
+    // For each queue: its next order, and what is still wanted there.
+    private final Numbers queues;
+    private final long[] wantedOfQueue;
+
+    SweepPrefetch(State state, int takers, int makers) {
         orders = state.orders;
         levels = state.levels;
-        rows = new Numbers(takers);
-        rungs = new long[takers];
-        lastRungs = new long[takers];
-        wanted = new long[takers];
-        levelHashes = new Numbers(takers);
+        sweeps = new Numbers(takers);
+        lastRungs = new long[takers + 1];
+        wanted = new long[takers + 1];
+        queues = new Numbers(makers);
+        wantedOfQueue = new long[makers + 1];
     }
 
-    void expect(long bestRung, long lastRung, long quantity) {
-        int sweep = 0;
-        while (sweep < rows.size && rungs[sweep] != bestRung) {
-            sweep++;
-        }
-        if (sweep == rows.size) {
-            rows.add(NONE);
-            rungs[sweep] = bestRung;
+    /** @param limit 0 for none */
+    void expect(Instrument instrument, Side resting, long limit, long quantity) {
+        int best = instrument.bestLevel(resting);
+        int side = 2 * instrument.id() + Sides.sells(resting);
+        int sweep = sweepOfSide[side];
+        if (sweep >= sweeps.size || sweeps.values[sweep] != best) {
+            sweep = sweeps.size;
+            sweepOfSide[side] = (short) sweep;
+            sweeps.add(best);
             lastRungs[sweep] = 0;
             wanted[sweep] = 0;
         }
+        long lastRung = limit == 0 ? Long.MAX_VALUE : Levels.rung(instrument, Sides.sells(resting), limit);
         lastRungs[sweep] = Math.max(lastRungs[sweep], lastRung);
         wanted[sweep] += quantity;
     }
 
     /** Adds the orders to the list, until it has this many. */
     void run(Numbers makers, int most) {
-        while (rows.size > 0 && makers.size + rows.size <= most) {
+        while (sweeps.size > 0 && makers.size + queues.size + sweeps.size <= most) {
             enterLevels();
-            orders.touch(rows, 0);
-            orders.touch(rows, 1);
-            int sweeps = rows.size;
-            rows.clear();
-            for (int sweep = 0; sweep < sweeps; sweep++) {
-                makers.add(rows.values[sweep]);
-                advance(sweep);
-            }
         }
-        rows.clear();
+        while (queues.size > 0 && makers.size + queues.size <= most) {
+            meetOrders(makers);
+        }
+        sweeps.clear();
+        queues.clear();
     }
 
     private void enterLevels() {
-        levelHashes.clear();
-        for (int sweep = 0; sweep < rows.size; sweep++) {
-            levelHashes.addIf(rows.values[sweep] == NONE ? 1 : 0, Chains.hash(rungs[sweep]));
-        }
-        levels.chains().touchRows(levelHashes);
-        for (int sweep = 0; sweep < rows.size; sweep++) {
-            if (rows.values[sweep] == NONE) {
-                rows.values[sweep] = (int) levels.peek(levels.peekRow(rungs[sweep]), Level.FIRST);
-            }
+        levels.touchWords(sweeps, Level.WORDS, 0);
+        int count = sweeps.size;
+        sweeps.clear();
+        for (int sweep = 0; sweep < count; sweep++) {
+            int level = sweeps.values[sweep];
+            wantedOfQueue[queues.size] = wanted[sweep];
+            queues.add(Level.peekFirst(levels, level));
+            long left = wanted[sweep] - Level.peekQuantity(levels, level);
+            int next = levels.peekBehind(level);
+            lastRungs[sweeps.size] = lastRungs[sweep];
+            wanted[sweeps.size] = left;
+            sweeps.addIf(noneNegative((left - 1) | (next - 1) | (lastRungs[sweep] - levels.rung(next))), next);
         }
     }
 
-    /** A sweep that goes on moves to the end of those that do. */
-    private void advance(int sweep) {
-        int row = rows.values[sweep];
-        long left = wanted[sweep] - orders.peek(row, Order.SHOWN);
-        if (row == NONE || left <= 0) {
-            return;
+    private void meetOrders(Numbers makers) {
+        orders.touch(queues, 0);
+        int count = queues.size;
+        queues.clear();
+        for (int queue = 0; queue < count; queue++) {
+            int row = queues.values[queue];
+            makers.add(row);
+            long left = wantedOfQueue[queue] - orders.peek(row, Order.OPEN);
+            int next = (int) orders.peek(row, Order.QUEUE.next());
+            wantedOfQueue[queues.size] = left;
+            queues.addIf(noneNegative((left - 1) | (next - 1)), next);
         }
-        int next = (int) orders.peek(row, Order.QUEUE.next());
-        long rung = next == NONE ? levels.ladder.peekAfter(rungs[sweep]) : rungs[sweep];
-        if (rung != 0 && rung <= lastRungs[sweep]) {
-            rungs[rows.size] = rung;
-            lastRungs[rows.size] = lastRungs[sweep];
-            wanted[rows.size] = left;
-            rows.add(next);
-        }
+    }
+
+    /** Is 1 or 0, for numbers that have been joined by a bitwise or. */
+    private static int noneNegative(long numbers) {
+        return (int) (~numbers >>> (Long.SIZE - 1));
     }
 }

@@ -29,13 +29,18 @@ public final class SweepQuotas extends DenseTable {
 
     private final Venue venue;
 
+    /** Of any account. While nobody is far ahead, it spares each request a cache miss. */
+    private long latestDueNanos;
+
     SweepQuotas(Store store, Venue venue) {
         super(store, LAYOUT);
         this.venue = venue;
     }
 
     public boolean hasAllowance(int account, long aheadNanos) {
-        return !exists(account) || get(account, DUE) - venue.nowNanos() <= aheadNanos;
+        return latestDueNanos - venue.nowNanos() <= aheadNanos
+                || !exists(account)
+                || get(account, DUE) - venue.nowNanos() <= aheadNanos;
     }
 
     /** Whether the account's order may have only the few meetings that cost nothing. */
@@ -51,7 +56,13 @@ public final class SweepQuotas extends DenseTable {
             long times = 1 + Math.max(0, backlogNanos - FREE_BACKLOG_NANOS) / BACKLOG_PER_RISE_NANOS;
             insert(account);
             set(account, DUE, Math.max(get(account, DUE), nowNanos) + units * PRICE_NANOS_PER_UNIT * times);
+            derive(account);
             venue.setSweptUntilNanos(nowNanos + backlogNanos + units * WORK_NANOS_PER_UNIT);
         }
+    }
+
+    @Override
+    protected void derive(int account) {
+        latestDueNanos = Math.max(latestDueNanos, get(account, DUE));
     }
 }

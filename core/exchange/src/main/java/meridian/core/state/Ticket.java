@@ -37,13 +37,13 @@ public final class Ticket {
 
     /** Picks up any open order. */
     public void pickUp(int row) {
-        order.moveTo(row);
+        order.pickUp(row);
         pickUpOwner(state.instruments.listed(order.instrument()));
     }
 
     /** Picks up an open order on a book that has been checked. */
     public void pickUp(Instrument instrument, int row) {
-        order.moveTo(row);
+        order.pickUp(row);
         pickUpOwner(instrument);
     }
 
@@ -52,22 +52,23 @@ public final class Ticket {
         if (!state.openOrders.find(account, session.id(), orderRef, order)) {
             return false;
         }
-        pickUpHolding(state.instruments.listed(order.instrument()));
+        prepare(state.instruments.listed(order.instrument()), order.side());
         return true;
     }
 
-    /** With the account in hand, finds the holding that a new order would have, which reads as 0 if there is none yet. */
+    /** With the account in hand, finds an order's holding, which reads as 0 if there is none yet. */
     public void prepare(Instrument instrument, Side side) {
         this.instrument = instrument;
         if (instrument.isPerpetual()) {
-            position.find(account.id(), instrument.id());
+            position.find(account, instrument.id());
         }
         held.find(account.id(), instrument.heldAsset(side));
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
     public void create(Side side, long price) {
-        order.create(state.venue.sequence(), account.id(), instrument.id(), side, price, addHolding(side));
+        addHolding(side);
+        order.create(state.venue.sequence(), account.id(), instrument.id(), side, price);
     }
 
     /** Makes an order of the venue's own for an account, which reserves nothing. The account's main session hears of it. */
@@ -78,46 +79,42 @@ public final class Ticket {
         order.setOpen(quantity);
     }
 
+    /** Returns the account's new balance. */
+    public long credit(int asset, long amount) {
+        return held.id() == asset
+                ? state.balances.credit(held, account.id(), amount)
+                : state.balances.credit(account, asset, amount);
+    }
+
     /** Removes an order that has nothing open, and its position if that leaves it flat. */
     public void finish() {
-        if (order.isEnrolled()) {
+        if (order.hasRow()) {
             state.openOrders.remove(this);
+            order.remove();
         }
-        order.remove();
         if (instrument.isPerpetual()) {
-            position.removeIfFlat();
+            position.removeIfFlat(account);
         }
     }
 
-    /** Picks up an order from a snapshot, which does not know its holding. */
+    /** Picks up an order from a snapshot, which leaves out a holding that is blank. */
     void restore(int row) {
-        invariant(account.find(order.moveTo(row).account()), "an order has an account");
+        order.pickUp(row);
+        invariant(account.find(order.account()), "an order has an account");
         prepare(state.instruments.listed(order.instrument()), order.side());
-        order.setHolding(addHolding(order.side()));
+        addHolding(order.side());
     }
 
-    private int addHolding(Side side) {
-        held.addIfAbsent(account.id(), instrument.heldAsset(side));
+    private void addHolding(Side side) {
+        held.addIfAbsent(account, instrument.heldAsset(side));
         if (instrument.isPerpetual()) {
-            position.addIfAbsent(account.id(), instrument.id());
-            return position.row();
+            position.addIfAbsent(account, instrument.id());
         }
-        return held.row();
     }
 
     private void pickUpOwner(Instrument instrument) {
         session.moveTo(order.session());
         account.moveTo(order.account());
-        pickUpHolding(instrument);
-    }
-
-    private void pickUpHolding(Instrument instrument) {
-        this.instrument = instrument;
-        if (instrument.isPerpetual()) {
-            position.moveTo(order.holding());
-            held.find(account.id(), Assets.MARGIN_ASSET);
-        } else {
-            held.moveTo(order.holding());
-        }
+        prepare(instrument, order.side());
     }
 }

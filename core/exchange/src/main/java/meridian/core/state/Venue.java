@@ -81,7 +81,7 @@ public final class Venue extends Cursor {
     }
 
     public Venue checked() {
-        recheck(WIDTH);
+        recheck();
         return this;
     }
 

@@ -10,7 +10,7 @@ import org.agrona.collections.IntArrayList;
  * <p>Memory that one length no longer needs must serve the others, or traders could fill the heap with each length in turn. So
  * short blocks are kept packed in slabs of their own length, by moving the last into any gap, and a slab with no block is released.
  */
-public final class Blocks extends SummedSlabs {
+public class Blocks extends SummedSlabs {
     /** One cache line. */
     public static final int SMALLEST_BITS = 3;
     /** No block has moved. */

@@ -14,7 +14,7 @@ public final class Chains {
     /** The word of a row that holds its key's hash in the upper half, and the next row in the lower. */
     static final int LINK = Words.FIRST_FIELD;
 
-    private static final int BUCKETS_PER_ROW = 8;
+    private static final int BUCKETS_PER_ROW = 4;
     private static final int LINE_BITS = 4;
     private static final int LINE_BUCKETS = 1 << LINE_BITS;
 
@@ -33,8 +33,7 @@ public final class Chains {
     }
 
     public static int hash(long key) {
-        long mixed = ((key >>> LINE_BITS) + HashSalt.VALUE) * 0x9E3779B97F4A7C15L;
-        int line = (int) ((mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L >>> 32);
+        int line = (int) (HashSalt.mix(key >>> LINE_BITS) >>> 32);
         return line << LINE_BITS | (int) key & LINE_BUCKETS - 1;
     }
 
@@ -69,12 +68,11 @@ public final class Chains {
         rows--;
     }
 
-    /** Replaces each hash with the head of its chain, which is mostly its row, and starts bringing that into the cache. */
-    public void touchRows(Numbers hashes) {
+    /** Replaces each hash with the head of its chain, which is mostly its row. */
+    public void findHeads(Numbers hashes) {
         for (int index = 0; index < hashes.size; index++) {
             hashes.values[index] = first(hashes.values[index]);
         }
-        table.touch(hashes, 0);
     }
 
     private void push(int row, int hash) {

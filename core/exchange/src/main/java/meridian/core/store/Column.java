@@ -10,8 +10,22 @@ import static meridian.core.store.Invariant.invariant;
  * @param ones as many one bits as the field has
  * @param signBits the bits of a {@code long} that the field lacks if it is signed, and otherwise 0
  * @param weight the field's multiplier in the state hash, or 0 if it is derived from other state
+ * @param minuend unless it is null, the row holds only how far the value lies below that of this other column
  */
-public record Column(String name, int width, int word, int shift, long ones, int signBits, long weight) {
+public record Column(
+        String name, int width, int word, int shift, long ones, int signBits, long weight, Column minuend) {
+
+    /** The field's part of its word. */
+    public long pack(long value) {
+        invariant(narrow(value) == value, "a value fits its column");
+        return (value & ones) << shift;
+    }
+
+    /** As {@link #read}, for a column that may have a minuend. */
+    long value(long[] slab, long start) {
+        return minuend == null ? read(slab, start) : minuend.read(slab, start) - read(slab, start);
+    }
+
     long read(long[] slab, long start) {
         return narrow(Words.load(slab, start, word) >>> shift);
     }
@@ -22,13 +36,6 @@ public record Column(String name, int width, int word, int shift, long ones, int
         invariant(narrow(value) == value, "a value fits its column");
         Words.add(slab, start, word, (signBits == 0 ? value - before : (value & ones) - (before & ones)) << shift);
         return (value - before) * weight;
-    }
-
-    /** As {@link #write}, but cheaper, for a field that is 0. */
-    long fill(long[] slab, long start, long value) {
-        invariant(narrow(value) == value, "a value fits its column");
-        Words.add(slab, start, word, (signBits == 0 ? value : value & ones) << shift);
-        return value * weight;
     }
 
     private long narrow(long value) {

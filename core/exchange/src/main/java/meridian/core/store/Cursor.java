@@ -41,39 +41,52 @@ public abstract class Cursor {
 
     /** @param width the table's, as a constant that folds into the check */
     protected final void moveTo(int row, int width) {
+        locate(row, width);
+        if (width <= Words.PER_LINE || !store.trusting) {
+            check(width);
+        }
+    }
+
+    /** Checks only that the table has the row. */
+    protected final void locate(int row, int width) {
         long[] slab = table.slabOrNull(row, width);
-        long start = Rows.start(row, width);
-        if (slab == null || !Words.isSealed(slab, start, row, width)) {
+        if (slab == null) {
             throw table.damaged(row);
         }
         this.slab = slab;
-        this.start = start;
+        this.start = Rows.start(row, width);
         this.row = row;
         keyFactor = Table.keyFactor(Words.load(slab, start, Words.KEY));
     }
 
-    /** Checks the row again, for a cursor that has stood on it since an earlier record. */
-    protected final void recheck(int width) {
-        if (!Words.isSealed(slab(), start, row, width)) {
+    /** Checks the seal against the first words of the row, and so takes the others to be 0. */
+    protected final void check(int words) {
+        if (!Words.isSealed(slab(), start, row, words)) {
             throw table.damaged(row);
+        }
+    }
+
+    /** Checks the row again, for a cursor that has stood on it since an earlier record. */
+    protected final void recheck() {
+        if (!store.trusting) {
+            table.check(row);
         }
     }
 
     /** Moves to a row of the pool that was free, and gives it this key. */
     protected final void moveToNew(PooledTable pool, long key, int width) {
-        moveTo(pool.nextFree(), width);
-        long next = Words.load(slab(), start, PooledTable.NEXT_FREE);
-        invariant(key() == 0, "a free row has no key");
-        pool.firstFree = (int) next;
-        Words.add(slab(), start, PooledTable.NEXT_FREE, -next);
-        Words.add(slab(), start, Words.KEY, key);
+        locate(pool.takeFree(), width);
+        if (key() != 0) {
+            throw table.damaged(row);
+        }
+        addToWord(Words.KEY, key);
         keyFactor = Table.keyFactor(key);
     }
 
-    /** Gives the row back to the pool. Its logical fields still {@link #weigh} this much together. */
-    protected final void recycle(PooledTable pool, long weight, int width) {
+    /** Gives the row back to the pool. Its logical fields still weigh this much, and it uses only so many words. */
+    protected final void recycle(PooledTable pool, long weight, int words) {
         store.hash -= weight * keyFactor;
-        pool.release(slab(), start, row, width);
+        pool.release(slab(), start, row, words);
     }
 
     /** Starts bringing the row into the cache, and returns nothing of use. */
@@ -110,9 +123,18 @@ public abstract class Cursor {
         set(column, flag ? 1 : 0);
     }
 
-    /** Gives a field of a new record its first value. Returns its weight, which the caller must pass to {@link #hashIn}. */
-    protected final long fill(Column column, long value) {
-        return column.fill(slab(), start, value);
+    protected final long word(int word) {
+        return Words.load(slab(), start, word);
+    }
+
+    /** Moves the seal, but not the state hash. */
+    protected final void addToWord(int word, long change) {
+        Words.add(slab(), start, word, change);
+    }
+
+    /** Likewise. */
+    protected final void setWord(int word, long value) {
+        addToWord(word, value - word(word));
     }
 
     protected final void hashIn(long weight) {
@@ -124,10 +146,6 @@ public abstract class Cursor {
         long value = Math.addExact(get(column), change);
         set(column, value);
         return value;
-    }
-
-    protected final long weigh(Column column) {
-        return get(column) * column.weight();
     }
 
     private long[] slab() {

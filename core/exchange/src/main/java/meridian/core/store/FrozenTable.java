@@ -106,7 +106,7 @@ public final class FrozenTable implements Records, AutoCloseable {
 
     @Override
     public long get(int row, Column column) {
-        return column.read(load(row), START);
+        return column.value(load(row), START);
     }
 
     @Override

@@ -14,16 +14,16 @@ public abstract class KeyedTable extends PooledTable {
     /** Returns the checked row, or {@link #NONE}. */
     public final int find(long key) {
         int row = chains.first(Chains.hash(key));
-        while (row != NONE && key(check(row)) != key) {
-            row = chains.next(row);
+        while (row != NONE && peekKey(row, width) != key) {
+            row = chains.next(check(row));
         }
-        return row;
+        return row == NONE ? NONE : checkUnlessTrusting(row);
     }
 
     /** For reading ahead: as {@link #find}, but it checks nothing and soon gives up. */
     public final int peekRow(long key) {
         int row = chains.first(Chains.hash(key));
-        for (int step = 0; step < 2 && row != NONE && getLong(row * width + Words.KEY) != key; step++) {
+        for (int step = 0; step < 2 && row != NONE && peekKey(row, width) != key; step++) {
             row = (int) getLong(row * width + Chains.LINK);
         }
         return row;

@@ -6,7 +6,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.agrona.collections.IntArrayList;
 
 /**
  * Packs a table's columns into 64-bit words. <i>Logical</i> columns are the state: they are hashed and saved by name,
@@ -27,15 +26,14 @@ public final class Layout {
     private final String name;
     private final int width;
     private final List<Column> logical = new ArrayList<>();
-    private final IntArrayList usedBits = new IntArrayList();
+    private final int[] usedBits;
+    private int firstWord = Words.FIRST_FIELD;
 
     public Layout(String name, int width) {
         invariant(width >= 4 && width <= Words.MAX_WIDTH && Integer.bitCount(width) == 1, "rows can be aligned");
         this.name = name;
         this.width = width;
-        for (int word = 0; word < Words.FIRST_FIELD; word++) {
-            usedBits.addInt(Long.SIZE);
-        }
+        this.usedBits = new int[width];
     }
 
     /** For a table that {@link Chains} indexes. */
@@ -50,11 +48,22 @@ public final class Layout {
     }
 
     public Column signed(String column, int bits) {
-        return logical(column, bits, true);
+        return logical(column, bits, true, null);
     }
 
     public Column unsigned(String column, int bits) {
-        return logical(column, bits, false);
+        return logical(column, bits, false, null);
+    }
+
+    /** A value that mostly equals an earlier column's, and is never greater. Only a cursor can write it. */
+    public Column atMost(String column, Column minuend) {
+        return logical(column, Long.bitCount(minuend.ones()), false, minuend);
+    }
+
+    /** Puts the next column in this word, and not in the first that has room. */
+    public Layout inWord(int word) {
+        firstWord = word;
+        return this;
     }
 
     public Column[] numbers(String column, int count) {
@@ -64,27 +73,25 @@ public final class Layout {
     }
 
     public Column derived(String column, int bits) {
-        return place(column, bits, false, 0);
+        return place(column, bits, false, 0, null);
     }
 
-    private Column logical(String column, int bits, boolean signed) {
+    private Column logical(String column, int bits, boolean signed, Column minuend) {
         long weight = Hashing.komihash5_0().hashCharsToLong(name + "." + column) | 1;
-        Column placed = place(column, bits, signed, weight);
+        Column placed = place(column, bits, signed, weight, minuend);
         logical.add(placed);
         return placed;
     }
 
-    private Column place(String column, int bits, boolean signed, long weight) {
-        int word = 0;
-        while (word < usedBits.size() && usedBits.getInt(word) + bits > Long.SIZE) {
-            word++;
+    private Column place(String column, int bits, boolean signed, long weight, Column minuend) {
+        int word = firstWord;
+        firstWord = Words.FIRST_FIELD;
+        while (usedBits[word] + bits > Long.SIZE) {
+            invariant(++word < width, name + " has room for " + column);
         }
-        if (word == usedBits.size()) {
-            invariant(word < width, name + " has room for " + column);
-            usedBits.addInt(0);
-        }
-        int shift = usedBits.setInt(word, usedBits.getInt(word) + bits);
-        return new Column(column, width, word, shift, -1L >>> -bits, signed ? Long.SIZE - bits : 0, weight);
+        int shift = usedBits[word];
+        usedBits[word] += bits;
+        return new Column(column, width, word, shift, -1L >>> -bits, signed ? Long.SIZE - bits : 0, weight, minuend);
     }
 
     String name() {

@@ -2,18 +2,25 @@ package meridian.core.store;
 
 /** Records that come and go. The row freed last is reused first, while it is still in the cache. */
 public abstract class PooledTable extends Table {
-    static final int NEXT_FREE = Words.FIRST_FIELD;
-
-    int firstFree = NONE;
+    private final SummedSlabs freeRows;
+    private int free;
 
     protected PooledTable(Store store, Layout layout) {
         super(store, layout);
+        freeRows = new SummedSlabs(store);
+    }
+
+    /** Starts bringing into the cache the free rows that will be taken next. */
+    public final void touchFree(int rows) {
+        long sum = 0;
+        for (int place = Math.max(0, free - rows); place < free; place++) {
+            sum += getLong(freeRows.getInt(place) * width);
+        }
+        touched = sum;
     }
 
     protected final int take(long key) {
-        int row = check(nextFree(), 0);
-        firstFree = (int) word(row, NEXT_FREE);
-        setWord(row, NEXT_FREE, 0);
+        int row = check(takeFree(), 0);
         setWord(row, Words.KEY, key);
         return row;
     }
@@ -23,13 +30,12 @@ public abstract class PooledTable extends Table {
         release(slab(row, width), start(row, width), row, width);
     }
 
-    final int nextFree() {
-        return firstFree != NONE ? firstFree : allocate(highestRow() + 1);
+    final int takeFree() {
+        return free > 0 ? freeRows.getInt(--free) : allocate(highestRow() + 1);
     }
 
-    final void release(long[] slab, long start, int row, int width) {
-        Words.clear(slab, start, row, width);
-        Words.add(slab, start, NEXT_FREE, firstFree);
-        firstFree = row;
+    final void release(long[] slab, long start, int row, int words) {
+        Words.clear(slab, start, row, words);
+        freeRows.setInt(free++, row);
     }
 }

@@ -3,15 +3,11 @@ package meridian.core.store;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.Objects;
-import org.agrona.BitUtil;
 
 /** The memory of a table: slabs cut into rows of {@link Words}. A row that was never used is blank, and sealed as such. */
 abstract class Rows extends Slabs {
     /** Words in a row, a power of two from 4. Where speed counts it is passed as a constant instead. */
     final int width;
-
-    /** Keeps the compiler from dropping loads that only fill the cache. */
-    protected long touched;
 
     private int highestRow;
 
@@ -35,14 +31,14 @@ abstract class Rows extends Slabs {
         return slab == null ? 0 : column.read(slab, start(row, column.width()));
     }
 
+    /** Likewise. */
+    protected final long peekKey(int row, int width) {
+        return getLong(row * width + Words.KEY);
+    }
+
     /** Starts bringing one cache line of each row into the cache. The rows need not exist. */
     public final void touch(Numbers rows, int line) {
-        int word = line * BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
-        long sum = 0;
-        for (int index = 0; index < rows.size; index++) {
-            sum += getLong(rows.values[index] * width + word);
-        }
-        touched = sum;
+        touchWords(rows, width, line * Words.PER_LINE);
     }
 
     static long start(int row, int width) {
@@ -82,7 +78,7 @@ abstract class Rows extends Slabs {
     }
 
     /** Makes room for the row, and returns it. */
-    final int allocate(int row) {
+    protected final int allocate(int row) {
         invariant(row >= 0 && row <= Integer.MAX_VALUE / width, "a table's words can be counted");
         if (slabOrNull(row, width) == null) {
             long[] slab = slabOrNew(slabIndex(row, width));

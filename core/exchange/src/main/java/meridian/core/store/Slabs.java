@@ -22,6 +22,9 @@ public class Slabs {
 
     private static final long FIRST_OFFSET = UnsafeApi.arrayBaseOffset(long[].class) + PADDING_WORDS * Long.BYTES;
 
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    protected long touched;
+
     private final SpareSlabs spares;
     private long[][] slabs = new long[1][];
 
@@ -44,8 +47,18 @@ public class Slabs {
         return slab == null ? 0 : UnsafeApi.getLong(slab, offset(index));
     }
 
+    /** Starts bringing into the cache the word at each of these numbers times a stride, plus an offset. They need not exist. */
+    public final void touchWords(Numbers numbers, int stride, int offset) {
+        int[] values = numbers.values;
+        long sum = 0;
+        for (int index = 0, size = numbers.size; index < size; index++) {
+            sum += getLong(values[index] * stride + offset);
+        }
+        touched = sum;
+    }
+
     /** Counts in halves of words, and takes any index at all. */
-    final int getInt(int index) {
+    public final int getInt(int index) {
         long[] slab = slabOrNull(index >>> BITS + 1);
         return slab == null ? 0 : UnsafeApi.getInt(slab, halfOffset(index));
     }
@@ -73,8 +86,11 @@ public class Slabs {
             slabs = Arrays.copyOf(slabs, 2 * Integer.highestOneBit(slab));
         }
         slabs[slab] = spares.take();
+        onAdded(slab);
         return slabs[slab];
     }
+
+    void onAdded(int slab) {}
 
     static long halfOffset(int index) {
         return FIRST_OFFSET + (long) (index & 2 * WORDS - 1) * Integer.BYTES;

@@ -16,6 +16,12 @@ public final class Store {
     public final SpareSlabs spares = new SpareSlabs();
     long hash;
 
+    /**
+     * While it is set, the wide rows that nearly every request reads are used without a check of their seals. Damage to one can then
+     * change the chain, which is never certified, and is still there for the scrubber, a view or a snapshot to find.
+     */
+    public boolean trusting;
+
     final List<SummedSlabs> indexes = new ArrayList<>();
 
     private final List<Table> tables = new ArrayList<>();

@@ -28,15 +28,15 @@ public class SummedSlabs extends Slabs {
         long[] slab = slabOrNew(index >>> BITS);
         long before = UnsafeApi.getLong(slab, offset(index));
         UnsafeApi.putLong(slab, offset(index), value);
-        addToSum(index >>> BITS, value - before);
+        sums[index >>> BITS] += value - before;
     }
 
     /** Counts in halves of words. */
-    final void setInt(int index, int value) {
+    public final void setInt(int index, int value) {
         long[] slab = slabOrNew(index >>> BITS + 1);
         long before = UnsafeApi.getLong(slab, offset(index >>> 1));
         UnsafeApi.putInt(slab, halfOffset(index), value);
-        addToSum(index >>> BITS + 1, UnsafeApi.getLong(slab, offset(index >>> 1)) - before);
+        sums[index >>> BITS + 1] += UnsafeApi.getLong(slab, offset(index >>> 1)) - before;
     }
 
     /** Fault injection: flips a bit as failing memory would, with no word to the sum. */
@@ -58,7 +58,8 @@ public class SummedSlabs extends Slabs {
         invariant(sum == sums[used.getInt(place)], "an index matches its sum");
     }
 
-    private void addToSum(int slab, long change) {
+    @Override
+    final void onAdded(int slab) {
         if (slab >= sums.length) {
             sums = Arrays.copyOf(sums, 2 * Integer.highestOneBit(slab));
         }
@@ -66,6 +67,5 @@ public class SummedSlabs extends Slabs {
             isUsed.set(slab);
             used.addInt(slab);
         }
-        sums[slab] += change;
     }
 }

@@ -39,7 +39,13 @@ public abstract class Table extends Rows implements Records {
     public final void restore(long key, long[] values) {
         int row = insert(key);
         for (int index = 0; index < columns.length; index++) {
-            set(row, columns[index], values[index]);
+            Column column = columns[index];
+            if (column.minuend() == null) {
+                set(row, column, values[index]);
+            } else {
+                column.write(slab(row, width), start(row, width), get(row, column.minuend()) - values[index]);
+                store.hash += values[index] * column.weight() * keyFactor(key);
+            }
         }
         derive(row);
     }
@@ -54,7 +60,7 @@ public abstract class Table extends Rows implements Records {
 
     @Override
     public final long get(int row, Column column) {
-        return column.read(slab(row, column.width()), start(row, column.width()));
+        return column.value(slab(row, column.width()), start(row, column.width()));
     }
 
     protected final int getInt(int row, Column column) {
@@ -106,6 +112,11 @@ public abstract class Table extends Rows implements Records {
             throw damaged(row);
         }
         return row;
+    }
+
+    /** For a row that nearly every order reads: see {@link Store#trusting}. */
+    public final int checkUnlessTrusting(int row) {
+        return store.trusting ? row : check(row);
     }
 
     /** Checks a row that an index gave for this key, and so checks the index too. */
@@ -165,7 +176,7 @@ public abstract class Table extends Rows implements Records {
         return name + " " + describeKey(key(row));
     }
 
-    String describeKey(long key) {
+    protected String describeKey(long key) {
         return Long.toString(key);
     }
 

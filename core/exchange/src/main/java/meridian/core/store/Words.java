@@ -1,5 +1,6 @@
 package meridian.core.store;
 
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -11,6 +12,7 @@ final class Words {
     static final int KEY = 1;
     static final int FIRST_FIELD = 2;
     static final int MAX_WIDTH = 32;
+    static final int PER_LINE = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
 
     /**
      * Each word weighs this much more than the one before, from -1 for the seal itself. So all weights are odd, and no

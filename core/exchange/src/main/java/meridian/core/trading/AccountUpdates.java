@@ -32,7 +32,7 @@ public final class AccountUpdates {
 
     /** Apart from a fill, this is the only way in which a balance changes. */
     public void credit(Account account, int asset, long amount, ChangeCause cause, long reference) {
-        long balance = state.balances.credit(account.id(), asset, amount);
+        long balance = state.balances.credit(account, asset, amount);
         int main = listeners.mainSession(account);
         for (int id = main; id != 0; id = session.nextListener()) {
             responses.balanceChanged(session.moveTo(id), id != main, asset, cause, amount, balance, reference);

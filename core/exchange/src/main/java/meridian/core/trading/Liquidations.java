@@ -4,6 +4,7 @@ import meridian.core.state.Account;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
+import meridian.core.state.Prefetch;
 import meridian.core.state.RollCallQueue;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
@@ -47,6 +48,7 @@ public final class Liquidations {
     private final Account account;
     private final Position position;
     private final Closeout closeout;
+    private final Prefetch prefetch;
     /** Of the roll call in hand. */
     private long mostWork;
 
@@ -70,6 +72,7 @@ public final class Liquidations {
         this.account = new Account(state.accounts);
         this.position = new Position(state.positions);
         this.closeout = new Closeout(state);
+        this.prefetch = new Prefetch(state, Prefetch.FOR_A_SWEEP);
     }
 
     public void onLiquidate(LiquidateDecoder proposal) {
@@ -206,6 +209,10 @@ public final class Liquidations {
 
     private void close(Instrument perpetual, int[] counterparties) {
         Order order = closeout.ticket.order;
+        if (state.books.crosses(perpetual, order.side(), order.price())) {
+            Side resting = Sides.opposite(order.side());
+            prefetch.beforeSweep(perpetual, resting, order.price(), closeout.wantedAt(perpetual.bestPrice(resting)));
+        }
         matching.sweep(closeout.ticket, closeout.wanted);
         if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
             return;

@@ -53,26 +53,26 @@ public final class Margin {
 
     /** Valid until the next call to this class. */
     public Totals exact(int account) {
-        Numbers ids = positions.ids(account);
-        state.visits += ids.size;
+        Numbers rows = positions.rowsOf(account);
+        state.visits += rows.size;
         totals.clear();
         totals.setCash(cash(account));
-        for (int index = 0; index < ids.size; index++) {
-            int id = ids.values[index];
-            totals.count(instruments.listed(id), visited.find(account, id), 1);
+        for (int index = 0; index < rows.size; index++) {
+            visited.moveTo(rows.values[index]);
+            totals.count(instruments.listed(visited.id()), visited, 1);
         }
         return totals;
     }
 
     /** With no margin for open orders, whose holds still count. Valid until the next call to this class. */
     Totals ofPositionsAlone(int account) {
-        Numbers ids = positions.ids(account);
-        state.visits += ids.size;
+        Numbers rows = positions.rowsOf(account);
+        state.visits += rows.size;
         totals.clear();
         totals.setCash(cash(account));
-        for (int index = 0; index < ids.size; index++) {
-            int id = ids.values[index];
-            totals.countAlone(instruments.listed(id), visited.find(account, id), 1);
+        for (int index = 0; index < rows.size; index++) {
+            visited.moveTo(rows.values[index]);
+            totals.countAlone(instruments.listed(visited.id()), visited, 1);
         }
         return totals;
     }

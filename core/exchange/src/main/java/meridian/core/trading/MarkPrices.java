@@ -9,6 +9,7 @@ import meridian.core.state.Books;
 import meridian.core.state.Drift;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
+import meridian.core.state.Prefetch;
 import meridian.core.state.Pricing;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
@@ -35,6 +36,7 @@ final class MarkPrices {
     private final Drift drift;
     private final Cancels cancels;
     private final Order order;
+    private final Prefetch prefetch;
 
     MarkPrices(State state, Cancels cancels) {
         this.venue = state.venue;
@@ -43,6 +45,7 @@ final class MarkPrices {
         this.drift = state.drift;
         this.cancels = cancels;
         this.order = new Order(state.orders);
+        this.prefetch = new Prefetch(state, Prefetch.FOR_A_SWEEP);
     }
 
     void onNewIndex(Instrument perpetual, long elapsedMillis) {
@@ -77,6 +80,10 @@ final class MarkPrices {
                 pricing.impactNotional(perpetual.id()),
                 perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
         long standingSince = pricing.feedNumberAtIndex(perpetual.id());
+        long lapsing = index + Sides.signed(side, Risk.lapseDistance(perpetual));
+        if (books.crosses(perpetual, Sides.opposite(side), lapsing)) {
+            prefetch.beforeSweep(perpetual, side, lapsing, Long.MAX_VALUE);
+        }
         int row = books.first(perpetual, side);
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {
             long price = order.moveTo(row).price();

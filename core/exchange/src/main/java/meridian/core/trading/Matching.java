@@ -145,7 +145,9 @@ final class Matching {
         }
         if (maker.open() == 0) {
             resting.finish();
-        } else if (!maker.isResting()) {
+        } else if (maker.isResting()) {
+            maker.save();
+        } else {
             rest(resting);
         }
     }
@@ -174,10 +176,11 @@ final class Matching {
     private void rest(Ticket ticket) {
         Instrument instrument = ticket.instrument();
         Order order = ticket.order;
-        if (!order.isEnrolled()) {
-            openOrders.add(ticket);
-        }
+        boolean isNew = !order.hasRow();
         long shown = instrument.rules().shownQuantity(order.display(), order.open());
         feed.added(instrument, order, books.add(instrument, order, shown));
+        if (isNew) {
+            openOrders.add(ticket);
+        }
     }
 }

@@ -116,9 +116,12 @@ public final class OrderEntry {
         if (!keepsPlace) {
             cancels.withdraw(ticket, order.shown());
             matching.match(ticket);
-        } else if (open < order.shown()) {
+            return;
+        }
+        if (open < order.shown()) {
             cancels.withdraw(ticket, order.shown() - open);
         }
+        order.save();
     }
 
     private RejectReason amend(Ticket ticket, long clientOrderId, long price, long open) {
@@ -200,7 +203,7 @@ public final class OrderEntry {
                             quantity,
                             instrument.lotSize(),
                             mayRest,
-                            account.icebergs() < account.maxIcebergs(),
+                            request.displayQuantity() == 0 || account.icebergs() < account.maxIcebergs(),
                             openOrders.icebergs());
         }
         if (refusal == null) {

@@ -3,7 +3,6 @@ package meridian.core.trading;
 import meridian.core.state.Account;
 import meridian.core.state.Drift;
 import meridian.core.state.State;
-import meridian.core.store.Places;
 import meridian.core.store.SummedSlabs;
 
 /**
@@ -16,12 +15,11 @@ final class Renewals {
     private static final int RELIEF = 2;
     private static final int WORDS = 3;
 
-    private final Places places;
     private final Drift drift;
     private final SummedSlabs notes;
 
     Renewals(State state) {
-        places = state.accounts.places;
+
         drift = state.drift;
         notes = new SummedSlabs(state.store);
     }
@@ -50,6 +48,6 @@ final class Renewals {
     }
 
     private int start(Account account) {
-        return WORDS * places.of(account.id());
+        return WORDS * account.id();
     }
 }

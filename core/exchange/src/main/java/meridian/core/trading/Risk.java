@@ -85,8 +85,11 @@ final class Risk {
     static boolean hasLapsed(Instrument instrument, Order order) {
         long mark = instrument.referencePrice();
         return instrument.isPerpetual()
-                && Sides.signed(order.side(), order.reservedMark() - mark)
-                        > bps(mark, instrument.maintenanceMarginBps() / 2);
+                && Sides.signed(order.side(), order.reservedMark() - mark) > lapseDistance(instrument);
+    }
+
+    static long lapseDistance(Instrument perpetual) {
+        return bps(perpetual.referencePrice(), perpetual.maintenanceMarginBps() / 2);
     }
 
     /** Opens an order that has its price and nothing open, at the present mark. */
@@ -158,13 +161,13 @@ final class Risk {
 
     private static long reservedMark(Ticket ticket, Side side, long price, boolean mayRest) {
         long mark = ticket.instrument().referencePrice();
-        long reserved = side == Side.Buy ? Math.min(price, mark) : Math.max(price, mark);
+        long reserved = Sides.pick(side, Math.min(price, mark), Math.max(price, mark));
         long firmness = mayRest ? bps(reserved, ticket.session.firmBps()) : 0;
         return ticket.instrument().clampPrice(reserved - Sides.signed(side, firmness));
     }
 
     private static long hold(Instrument instrument, Side side, long price, long reservedMark, long quantity) {
-        if (side == Side.Sell && !instrument.isPerpetual()) {
+        if (!instrument.isPerpetual() && side == Side.Sell) {
             return instrument.baseAtoms(quantity);
         }
         long notional = instrument.up(price, quantity);

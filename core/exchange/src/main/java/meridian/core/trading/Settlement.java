@@ -66,7 +66,7 @@ final class Settlement {
         amounts.fee = Arithmetic.bps(execution.notional(), feeBps);
         amounts.funding = instrument.isPerpetual() ? ticket.position.fundingOwed(instrument) : 0;
         amounts.proceeds = instrument.isPerpetual() ? movePosition(ticket, execution) : deliver(ticket, execution);
-        amounts.balance = state.balances.credit(order.account(), instrument.quoteAsset(), amounts.net());
+        amounts.balance = ticket.credit(instrument.quoteAsset(), amounts.net());
         state.assets.addFees(instrument.quoteAsset(), amounts.fee);
         risk.setOpen(ticket, order.open() - execution.quantity());
         order.addFill(execution.quantity(), execution.notional());
@@ -82,8 +82,7 @@ final class Settlement {
     private long deliver(Ticket ticket, Execution execution) {
         Instrument spot = ticket.instrument();
         Side side = ticket.order.side();
-        state.balances.credit(
-                ticket.account.id(), spot.baseAsset(), Sides.signed(side, spot.baseAtoms(execution.quantity())));
+        ticket.credit(spot.baseAsset(), Sides.signed(side, spot.baseAtoms(execution.quantity())));
         return -Sides.signed(side, execution.notional());
     }
 

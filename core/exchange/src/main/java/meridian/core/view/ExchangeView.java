@@ -3,6 +3,7 @@ package meridian.core.view;
 import static meridian.core.store.Table.NONE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Symbols;
 import meridian.core.state.Transfers;
+import meridian.core.store.Numbers;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Totals;
 import meridian.protocol.Channel;
@@ -44,6 +46,7 @@ public abstract class ExchangeView {
     private final Account account;
     private final Position position;
     private final Order first;
+    private final long[] idsAndRows = new long[MAX_INSTRUMENT_ID];
 
     protected ExchangeView(State state, Margin margin) {
         this.state = state;
@@ -176,9 +179,18 @@ public abstract class ExchangeView {
 
     /** Visits each perpetual on which an account has a position or an open order. It allocates nothing. */
     public final void forEachPosition(int accountId, PositionVisitor visitor) {
-        for (int id = state.positions.nextId(accountId, 0); id != 0; id = state.positions.nextId(accountId, id)) {
+        Numbers rows = state.positions.rowsOf(accountId);
+        int count = rows.size;
+        for (int index = 0; index < count; index++) {
+            position.moveTo(rows.values[index]);
+            idsAndRows[index] = ((long) position.id() << Integer.SIZE) | position.row();
+        }
+        Arrays.sort(idsAndRows, 0, count);
+        for (int index = 0; index < count; index++) {
+            position.moveTo((int) idsAndRows[index]);
+            int id = position.id();
             Instrument perpetual = state.instruments.listed(id);
-            long size = position.find(accountId, id).size();
+            long size = position.size();
             visitor.onPosition(
                     id,
                     size,

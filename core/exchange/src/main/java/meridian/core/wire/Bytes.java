@@ -18,33 +18,33 @@ final class Bytes {
 
     private Bytes() {}
 
-    static long int64(byte[] bytes, int at) {
+    static long int64(byte[] bytes, long at) {
         long value = UnsafeApi.getLong(bytes, address(bytes, at, Long.BYTES));
         return LITTLE_ENDIAN ? value : Long.reverseBytes(value);
     }
 
-    static short int16(byte[] bytes, int at) {
+    static short int16(byte[] bytes, long at) {
         short value = UnsafeApi.getShort(bytes, address(bytes, at, Short.BYTES));
         return LITTLE_ENDIAN ? value : Short.reverseBytes(value);
     }
 
-    static int uint8(byte[] bytes, int at) {
+    static int uint8(byte[] bytes, long at) {
         return Byte.toUnsignedInt(UnsafeApi.getByte(bytes, address(bytes, at, 1)));
     }
 
-    static void putInt64(byte[] bytes, int at, long value) {
+    static void putInt64(byte[] bytes, long at, long value) {
         UnsafeApi.putLong(bytes, address(bytes, at, Long.BYTES), LITTLE_ENDIAN ? value : Long.reverseBytes(value));
     }
 
-    static void putInt32(byte[] bytes, int at, int value) {
+    static void putInt32(byte[] bytes, long at, int value) {
         UnsafeApi.putInt(bytes, address(bytes, at, Integer.BYTES), LITTLE_ENDIAN ? value : Integer.reverseBytes(value));
     }
 
-    static void putInt16(byte[] bytes, int at, short value) {
+    static void putInt16(byte[] bytes, long at, short value) {
         UnsafeApi.putShort(bytes, address(bytes, at, Short.BYTES), LITTLE_ENDIAN ? value : Short.reverseBytes(value));
     }
 
-    static void putInt8(byte[] bytes, int at, byte value) {
+    static void putInt8(byte[] bytes, long at, byte value) {
         UnsafeApi.putByte(bytes, address(bytes, at, 1), value);
     }
 
@@ -61,7 +61,7 @@ final class Bytes {
         }
     }
 
-    private static long address(byte[] bytes, int at, int length) {
+    private static long address(byte[] bytes, long at, int length) {
         // Unless the compiler knows that it is no null, it fences every unchecked access.
         Objects.requireNonNull(bytes);
         assert at >= 0 && at + length <= bytes.length;

@@ -30,8 +30,8 @@ public final class ClearingReports {
     private final Outlet<ClearingNumberReservedEncoder> reserved;
     private final Outlet<ClearingLogonAnsweredEncoder> answered;
 
-    /** The number of the timeline that the reports' buffers name. */
     private int namedTimeline;
+    private long timelineName;
 
     ClearingReports(State state, Outlets outlets) {
         venue = state.venue;
@@ -48,46 +48,43 @@ public final class ClearingReports {
     }
 
     public void filled(int firm, Order order, Execution execution, Liquidity liquidity, FillAmounts amounts) {
-        nameTimeline();
-        filled.int64(ClearingFillEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(ClearingFillEncoder.timeEncodingOffset(), venue.nowNanos())
-                .int64(ClearingFillEncoder.executionIdEncodingOffset(), execution.id())
-                .int32(ClearingFillEncoder.accountIdEncodingOffset(), order.account())
-                .int32(ClearingFillEncoder.sessionIdEncodingOffset(), order.session())
-                .int64(ClearingFillEncoder.orderIdEncodingOffset(), order.id())
-                .int64(ClearingFillEncoder.orderRefEncodingOffset(), order.orderRef())
-                .int16(ClearingFillEncoder.instrumentIdEncodingOffset(), order.instrument())
-                .int8(ClearingFillEncoder.sideEncodingOffset(), order.side().value())
-                .int8(ClearingFillEncoder.liquidityEncodingOffset(), liquidity.value())
-                .int64(ClearingFillEncoder.priceEncodingOffset(), execution.price())
-                .int64(ClearingFillEncoder.quantityEncodingOffset(), execution.quantity())
-                .int64(ClearingFillEncoder.openQuantityEncodingOffset(), order.open())
-                .int64(ClearingFillEncoder.filledQuantityEncodingOffset(), order.filled())
-                .int64(ClearingFillEncoder.filledValueEncodingOffset(), order.filledValue())
-                .int64(ClearingFillEncoder.feeEncodingOffset(), amounts.fee)
-                .int64(ClearingFillEncoder.proceedsEncodingOffset(), amounts.proceeds)
-                .int64(ClearingFillEncoder.fundingEncodingOffset(), amounts.funding)
-                .int64(ClearingFillEncoder.balanceEncodingOffset(), amounts.balance);
-        report(firm, filled, ClearingFillEncoder.sinceLastReportEncodingOffset());
+
+        long number = recipient.moveTo(firm).nextReportNumber();
+        for (int session = firm; session != 0; session = nextRecipient()) {
+            report(filled, ClearingFillEncoder.sinceLastReportEncodingOffset(), session, number)
+                    .int64(ClearingFillEncoder.executionIdEncodingOffset(), execution.id())
+                    .int32(ClearingFillEncoder.accountIdEncodingOffset(), order.account())
+                    .int32(ClearingFillEncoder.sessionIdEncodingOffset(), order.session())
+                    .int64(ClearingFillEncoder.orderIdEncodingOffset(), order.id())
+                    .int64(ClearingFillEncoder.orderRefEncodingOffset(), order.orderRef())
+                    .int16(ClearingFillEncoder.instrumentIdEncodingOffset(), order.instrument())
+                    .int8(ClearingFillEncoder.sideEncodingOffset(), order.side().value())
+                    .int8(ClearingFillEncoder.liquidityEncodingOffset(), liquidity.value())
+                    .int64(ClearingFillEncoder.priceEncodingOffset(), execution.price())
+                    .int64(ClearingFillEncoder.quantityEncodingOffset(), execution.quantity())
+                    .int64(ClearingFillEncoder.openQuantityEncodingOffset(), order.open())
+                    .int64(ClearingFillEncoder.filledQuantityEncodingOffset(), order.filled())
+                    .int64(ClearingFillEncoder.filledValueEncodingOffset(), order.filledValue())
+                    .int64(ClearingFillEncoder.feeEncodingOffset(), amounts.fee)
+                    .int64(ClearingFillEncoder.proceedsEncodingOffset(), amounts.proceeds)
+                    .int64(ClearingFillEncoder.fundingEncodingOffset(), amounts.funding)
+                    .int64(ClearingFillEncoder.balanceEncodingOffset(), amounts.balance);
+        }
     }
 
     public void balanceChanged(
             Account account, int asset, ChangeCause cause, long amount, long balance, long reference) {
-        nameTimeline();
-        balanceChanged
-                .encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .accountId(account.id())
-                .assetId((short) asset)
-                .cause(cause)
-                .amount(amount)
-                .balance(balance)
-                .reference(reference);
-        report(
-                account.clearingSession(),
-                balanceChanged,
-                ClearingBalanceChangedEncoder.sinceLastReportEncodingOffset());
+
+        long number = recipient.moveTo(account.clearingSession()).nextReportNumber();
+        for (int session = account.clearingSession(); session != 0; session = nextRecipient()) {
+            report(balanceChanged, ClearingBalanceChangedEncoder.sinceLastReportEncodingOffset(), session, number)
+                    .int32(ClearingBalanceChangedEncoder.accountIdEncodingOffset(), account.id())
+                    .int16(ClearingBalanceChangedEncoder.assetIdEncodingOffset(), asset)
+                    .int8(ClearingBalanceChangedEncoder.causeEncodingOffset(), cause.value())
+                    .int64(ClearingBalanceChangedEncoder.amountEncodingOffset(), amount)
+                    .int64(ClearingBalanceChangedEncoder.balanceEncodingOffset(), balance)
+                    .int64(ClearingBalanceChangedEncoder.referenceEncodingOffset(), reference);
+        }
     }
 
     /** A negative token is for a report that is repeated. */
@@ -116,30 +113,27 @@ public final class ClearingReports {
         answered.send(session.id(), logins.nextClearingNumber(session.id()));
     }
 
-    private void nameTimeline() {
+    /**
+     * Every kind of report takes the firm's next report number, and each of the firm's sessions gets a copy that begins here.
+     *
+     * @param sinceLastReportOffset of that field, which {@code reportNumber} and {@code timeline} must follow
+     */
+    private Transcript report(Outlet<?> outlet, int sinceLastReportOffset, int session, long reportNumber) {
         if (namedTimeline != timelines.current()) {
             namedTimeline = timelines.current();
-            long name = timelines.hasPredecessor() ? timelines.currentId() & TIMELINE_NAME_BITS : 0;
-            filled.encoder.timeline(name);
-            balanceChanged.encoder.timeline(name);
+            timelineName = timelines.hasPredecessor() ? timelines.currentId() & TIMELINE_NAME_BITS : 0;
         }
+        long sinceLastReport = logins.countSinceLastReport(session, true);
+        return outlet.begin(session, logins.nextClearingNumber(session))
+                .int64(sinceLastReportOffset, sinceLastReport)
+                .int64(sinceLastReportOffset + Long.BYTES, reportNumber)
+                .int64(sinceLastReportOffset + 2 * Long.BYTES, timelineName);
     }
 
-    /**
-     * Every kind of report goes out here: it takes the firm's next report number, and each of the firm's sessions gets a copy.
-     *
-     * @param sinceLastReportOffset of that field, which {@code reportNumber} must follow
-     */
-    private void report(int firm, Outlet<?> report, int sinceLastReportOffset) {
-        report.int64(sinceLastReportOffset + Long.BYTES, recipient.moveTo(firm).nextReportNumber());
-        while (true) {
-            int session = recipient.id();
-            report.int64(sinceLastReportOffset, logins.countSinceLastReport(session, true));
-            report.send(session, logins.nextClearingNumber(session));
-            if (recipient.nextOfFirm() == 0) {
-                return;
-            }
-            recipient.moveTo(recipient.nextOfFirm());
-        }
+    /** Returns 0 after the firm's last session. */
+    private int nextRecipient() {
+        return recipient.nextOfFirm() == 0
+                ? 0
+                : recipient.moveTo(recipient.nextOfFirm()).id();
     }
 }

@@ -47,8 +47,7 @@ public final class Feed {
 
     public void added(Instrument instrument, Order order, long levelQuantity) {
         long number = instrument.nextFeedNumber();
-        added.int64(BookOrderAddedEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(BookOrderAddedEncoder.timeEncodingOffset(), venue.nowNanos())
+        added.begin(instrument.id(), number)
                 .int16(BookOrderAddedEncoder.instrumentIdEncodingOffset(), instrument.id())
                 .int64(BookOrderAddedEncoder.numberEncodingOffset(), number)
                 .int64(BookOrderAddedEncoder.orderIdEncodingOffset(), order.id())
@@ -56,13 +55,11 @@ public final class Feed {
                 .int64(BookOrderAddedEncoder.priceEncodingOffset(), order.price())
                 .int64(BookOrderAddedEncoder.quantityEncodingOffset(), order.shown())
                 .int64(BookOrderAddedEncoder.levelQuantityEncodingOffset(), levelQuantity);
-        added.send(instrument.id(), number);
     }
 
     public void reduced(Instrument instrument, Order order, long quantity, long levelQuantity) {
         long number = instrument.nextFeedNumber();
-        reduced.int64(BookOrderReducedEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(BookOrderReducedEncoder.timeEncodingOffset(), venue.nowNanos())
+        reduced.begin(instrument.id(), number)
                 .int16(BookOrderReducedEncoder.instrumentIdEncodingOffset(), instrument.id())
                 .int64(BookOrderReducedEncoder.numberEncodingOffset(), number)
                 .int64(BookOrderReducedEncoder.orderIdEncodingOffset(), order.id())
@@ -70,13 +67,11 @@ public final class Feed {
                 .int64(BookOrderReducedEncoder.priceEncodingOffset(), order.price())
                 .int64(BookOrderReducedEncoder.quantityEncodingOffset(), quantity)
                 .int64(BookOrderReducedEncoder.levelQuantityEncodingOffset(), levelQuantity);
-        reduced.send(instrument.id(), number);
     }
 
     public void traded(Instrument instrument, Execution execution, long orderId, Side side, long levelQuantity) {
         long number = instrument.nextFeedNumber();
-        traded.int64(BookTradeEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(BookTradeEncoder.timeEncodingOffset(), venue.nowNanos())
+        traded.begin(instrument.id(), number)
                 .int16(BookTradeEncoder.instrumentIdEncodingOffset(), instrument.id())
                 .int64(BookTradeEncoder.numberEncodingOffset(), number)
                 .int64(BookTradeEncoder.orderIdEncodingOffset(), orderId)
@@ -85,6 +80,5 @@ public final class Feed {
                 .int64(BookTradeEncoder.quantityEncodingOffset(), execution.quantity())
                 .int64(BookTradeEncoder.levelQuantityEncodingOffset(), levelQuantity)
                 .int64(BookTradeEncoder.executionIdEncodingOffset(), execution.id());
-        traded.send(instrument.id(), number);
     }
 }

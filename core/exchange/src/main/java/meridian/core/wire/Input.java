@@ -40,9 +40,8 @@ public final class Input {
     }
 
     /** The record's number and time need no place here, since they are in the state hash. */
-    public void begin(Chain chain) {
-        chain.begin();
-        chain.cover(bytes, BLOCK + blockLength);
+    public void begin(Transcript transcript) {
+        transcript.beginRecord(bytes, BLOCK + blockLength);
     }
 
     public boolean isWellFramed() {

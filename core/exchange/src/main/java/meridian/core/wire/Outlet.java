@@ -2,85 +2,66 @@ package meridian.core.wire;
 
 import static meridian.core.store.Invariant.invariant;
 
+import meridian.core.state.State;
+import meridian.core.state.Venue;
 import meridian.core.state.Version;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
-import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The buffer for one kind of output. Each message goes out through the chain, with the header and the fields of the active cluster
- * version, so the binary's own schema changes no byte.
- * The frequent kinds are written field by field at the encoder's offsets (see {@link Bytes}), and the rest by the encoder.
+ * One kind of output. Each message has the header and the fields of the active cluster version, so the binary's own schema changes no byte.
+ * The frequent kinds are written straight into the transcript, after {@link #begin}. The rest are made by the encoder, and then {@link #send sent}.
  */
 final class Outlet<E> {
-    private static final int STREAM = 0;
-    private static final int NUMBER = 8;
-    private static final int MESSAGE = 16;
-    private static final int BLOCK = MESSAGE + MessageHeaderEncoder.ENCODED_LENGTH;
+    private static final int BLOCK = MessageHeaderEncoder.ENCODED_LENGTH;
 
     final E encoder;
 
-    private final Channel channel;
-    private final int channelCode;
-    private final Chain chain;
-    private final OutputHandler handler;
+    private final int channel;
+    private final Transcript transcript;
+    private final Venue venue;
     private final byte[] bytes;
     private final UnsafeBuffer buffer;
-    private int end;
+    private final int fullLength;
+
+    /** Is 0 while the active version lacks this kind. */
+    private long header;
 
     @FunctionalInterface
     interface Wrap<E> {
         E wrap(MutableDirectBuffer buffer, int offset, MessageHeaderEncoder header);
     }
 
-    Outlet(Channel channel, Chain chain, OutputHandler handler, Version version, Wrap<E> wrap, int blockLength) {
-        this.channel = channel;
-        this.channelCode = channel.ordinal();
-        this.chain = chain;
-        this.handler = handler;
+    Outlet(Channel channel, Transcript transcript, State state, Wrap<E> wrap, int blockLength) {
+        this.channel = channel.ordinal();
+        this.transcript = transcript;
+        this.venue = state.venue;
+        this.fullLength = blockLength;
         this.bytes = new byte[BLOCK + blockLength];
         this.buffer = new UnsafeBuffer(bytes);
-        this.encoder = wrap.wrap(buffer, MESSAGE, new MessageHeaderEncoder());
-        version.follow(() -> conformTo(version));
+        this.encoder = wrap.wrap(buffer, 0, new MessageHeaderEncoder());
+        state.version.follow(() -> conformTo(state.version));
     }
 
     private void conformTo(Version version) {
-        int blockLength = Math.min(bytes.length - BLOCK, version.blockLength(Envelope.templateId(buffer, MESSAGE)));
-        new MessageHeaderEncoder()
-                .wrap(buffer, MESSAGE)
-                .blockLength(blockLength)
-                .version(version.active());
-        end = BLOCK + blockLength;
+        int blockLength = Math.min(fullLength, version.blockLength(Envelope.templateId(buffer, 0)));
+        new MessageHeaderEncoder().wrap(buffer, 0).blockLength(blockLength).version(version.active());
+        header = blockLength < 0 ? 0 : Bytes.int64(bytes, 0);
     }
 
-    Outlet<E> int64(int blockOffset, long value) {
-        Bytes.putInt64(bytes, BLOCK + blockOffset, value);
-        return this;
-    }
-
-    Outlet<E> int32(int blockOffset, int value) {
-        Bytes.putInt32(bytes, BLOCK + blockOffset, value);
-        return this;
-    }
-
-    Outlet<E> int16(int blockOffset, int value) {
-        Bytes.putInt16(bytes, BLOCK + blockOffset, (short) value);
-        return this;
-    }
-
-    Outlet<E> int8(int blockOffset, int value) {
-        Bytes.putInt8(bytes, BLOCK + blockOffset, (byte) value);
-        return this;
+    /** Writes the record's number and time, with which every output begins. The caller must write all the other fields. */
+    Transcript begin(int key, long number) {
+        invariant(header != 0, "the active version has every output that is sent");
+        return transcript
+                .beginOutput(channel, key, number, header, fullLength)
+                .int64(0, venue.sequence())
+                .int64(Long.BYTES, venue.nowNanos());
     }
 
     void send(int key, long number) {
-        invariant(end >= BLOCK, "the active version has every output that is sent");
-        Bytes.putInt64(bytes, STREAM, (long) key << Integer.SIZE | channelCode);
-        Bytes.putInt64(bytes, NUMBER, number);
-        chain.cover(bytes, end);
-        handler.onOutput(channel, key, number, buffer, MESSAGE, end - MESSAGE);
+        begin(key, number).block(bytes, BLOCK, fullLength);
     }
 }

@@ -2,14 +2,13 @@ package meridian.core.wire;
 
 import meridian.core.state.State;
 import meridian.protocol.Channel;
-import meridian.protocol.OutputHandler;
 
 /** The three channels. */
 public record Output(Responses responses, Feed feed, ClearingReports clearing) {
-    public Output(State state, Chain chain, OutputHandler handler) {
+    public Output(State state, Transcript transcript) {
         this(
-                new Responses(state, new Outlets(Channel.RESPONSE, chain, handler, state.version)),
-                new Feed(state, new Outlets(Channel.FEED, chain, handler, state.version)),
-                new ClearingReports(state, new Outlets(Channel.CLEARING, chain, handler, state.version)));
+                new Responses(state, new Outlets(Channel.RESPONSE, transcript, state)),
+                new Feed(state, new Outlets(Channel.FEED, transcript, state)),
+                new ClearingReports(state, new Outlets(Channel.CLEARING, transcript, state)));
     }
 }

@@ -5,10 +5,11 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.Objects;
 
 /**
  * Rapidhash V3 with seed 0. The library's gives the same values, and serves for lengths that are rare here; for the usual
- * ones this takes half the instructions, since it need not check bounds.
+ * ones this takes half the instructions, since it checks bounds only once.
  */
 final class Rapidhash {
     static final Hasher64 LIBRARY = Hashing.rapidhashV3();
@@ -28,41 +29,38 @@ final class Rapidhash {
 
     private Rapidhash() {}
 
-    static long of(byte[] bytes, int length) {
-        if (length > PAIR && length <= STRIPE) {
-            long state = mixPair(bytes, 0, S2, SEED);
-            state = length > 2 * PAIR ? mixPair(bytes, PAIR, S2, state) : state;
-            state = length > 3 * PAIR ? mixPair(bytes, 2 * PAIR, S1, state) : state;
-            state = length > 4 * PAIR ? mixPair(bytes, 3 * PAIR, S1, state) : state;
-            state = length > 5 * PAIR ? mixPair(bytes, 4 * PAIR, S2, state) : state;
-            state = length > 6 * PAIR ? mixPair(bytes, 5 * PAIR, S1, state) : state;
-            return finish(bytes, length, length, state);
+    static long of(byte[] bytes, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        if (length <= PAIR || length > 2 * STRIPE) {
+            return LIBRARY.hashBytesToLong(bytes, offset, length);
         }
-        return ofOtherLength(bytes, length);
-    }
-
-    private static long ofOtherLength(byte[] bytes, int length) {
-        if (length <= STRIPE || length > STRIPE + PAIR) {
-            return LIBRARY.hashBytesToLong(bytes, 0, length);
-        }
-        long state = mixPair(bytes, 0, S0, SEED)
-                ^ mixPair(bytes, PAIR, S1, SEED)
-                ^ mixPair(bytes, 2 * PAIR, S2, SEED)
-                ^ mixPair(bytes, 3 * PAIR, S3, SEED)
-                ^ mixPair(bytes, 4 * PAIR, S4, SEED)
-                ^ mixPair(bytes, 5 * PAIR, S5, SEED)
-                ^ mixPair(bytes, 6 * PAIR, S6, SEED);
-        return finish(bytes, length, length - STRIPE, state);
-    }
-
-    private static long mixPair(byte[] bytes, int at, long secret, long state) {
-        return mix(Bytes.int64(bytes, at) ^ secret, Bytes.int64(bytes, at + Long.BYTES) ^ state);
-    }
-
-    private static long finish(byte[] bytes, int length, int rest, long state) {
-        long first = Bytes.int64(bytes, length - PAIR) ^ rest ^ S1;
-        long second = Bytes.int64(bytes, length - Long.BYTES) ^ state;
+        int striped = length > STRIPE ? STRIPE : 0;
+        int rest = length - striped;
+        long at = (long) offset + striped;
+        long state = striped == 0 ? SEED : mixStripe(bytes, offset);
+        state = rest > PAIR ? mixPair(bytes, at, S2, state) : state;
+        state = rest > 2 * PAIR ? mixPair(bytes, at + PAIR, S2, state) : state;
+        state = rest > 3 * PAIR ? mixPair(bytes, at + 2 * PAIR, S1, state) : state;
+        state = rest > 4 * PAIR ? mixPair(bytes, at + 3 * PAIR, S1, state) : state;
+        state = rest > 5 * PAIR ? mixPair(bytes, at + 4 * PAIR, S2, state) : state;
+        state = rest > 6 * PAIR ? mixPair(bytes, at + 5 * PAIR, S1, state) : state;
+        long first = Bytes.int64(bytes, at + rest - PAIR) ^ rest ^ S1;
+        long second = Bytes.int64(bytes, at + rest - Long.BYTES) ^ state;
         return mix(first * second ^ S7, high(first, second) ^ S1 ^ rest);
+    }
+
+    private static long mixStripe(byte[] bytes, long at) {
+        return mixPair(bytes, at, S0, SEED)
+                ^ mixPair(bytes, at + PAIR, S1, SEED)
+                ^ mixPair(bytes, at + 2 * PAIR, S2, SEED)
+                ^ mixPair(bytes, at + 3 * PAIR, S3, SEED)
+                ^ mixPair(bytes, at + 4 * PAIR, S4, SEED)
+                ^ mixPair(bytes, at + 5 * PAIR, S5, SEED)
+                ^ mixPair(bytes, at + 6 * PAIR, S6, SEED);
+    }
+
+    private static long mixPair(byte[] bytes, long at, long secret, long state) {
+        return mix(Bytes.int64(bytes, at) ^ secret, Bytes.int64(bytes, at + Long.BYTES) ^ state);
     }
 
     private static long mix(long first, long second) {

@@ -94,19 +94,17 @@ public final class Responses {
 
     public void accepted(Ticket ticket) {
         Order order = ticket.order;
-        accepted.int64(OrderAcceptedEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(OrderAcceptedEncoder.timeEncodingOffset(), venue.nowNanos())
+        begin(accepted, ticket.session)
                 .int64(OrderAcceptedEncoder.clientOrderIdEncodingOffset(), order.orderRef())
                 .int16(OrderAcceptedEncoder.instrumentIdEncodingOffset(), order.instrument())
                 .int8(OrderAcceptedEncoder.sideEncodingOffset(), order.side().value())
                 .int64(OrderAcceptedEncoder.priceEncodingOffset(), order.price())
                 .int64(OrderAcceptedEncoder.quantityEncodingOffset(), order.open());
-        send(accepted, ticket.session);
     }
 
     public void filled(Session session, Order order, Execution execution, Liquidity liquidity, FillAmounts amounts) {
-        filled.int64(OrderFilledEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(OrderFilledEncoder.timeEncodingOffset(), venue.nowNanos())
+        begin(filled, session)
+                .int64(OrderFilledEncoder.clientOrderIdEncodingOffset(), UNSOLICITED)
                 .int64(OrderFilledEncoder.orderRefEncodingOffset(), order.orderRef())
                 .int64(OrderFilledEncoder.executionIdEncodingOffset(), execution.id())
                 .int16(OrderFilledEncoder.instrumentIdEncodingOffset(), order.instrument())
@@ -119,32 +117,26 @@ public final class Responses {
                 .int64(OrderFilledEncoder.proceedsEncodingOffset(), amounts.proceeds)
                 .int64(OrderFilledEncoder.fundingEncodingOffset(), amounts.funding)
                 .int64(OrderFilledEncoder.balanceEncodingOffset(), amounts.balance);
-        send(filled, session);
     }
 
     public void cancelled(Ticket ticket, long clientOrderId, CancelReason reason) {
         Order order = ticket.order;
-        cancelled
-                .int64(OrderCancelledEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(OrderCancelledEncoder.timeEncodingOffset(), venue.nowNanos())
+        begin(cancelled, ticket.session)
                 .int64(OrderCancelledEncoder.clientOrderIdEncodingOffset(), clientOrderId)
                 .int64(OrderCancelledEncoder.orderRefEncodingOffset(), order.orderRef())
                 .int64(OrderCancelledEncoder.quantityEncodingOffset(), order.open())
                 .int8(OrderCancelledEncoder.reasonEncodingOffset(), reason.value());
-        send(cancelled, ticket.session);
     }
 
     public void replaced(Ticket ticket, long clientOrderId, boolean keptPlace) {
         Order order = ticket.order;
-        replaced.int64(OrderReplacedEncoder.sequenceEncodingOffset(), venue.sequence())
-                .int64(OrderReplacedEncoder.timeEncodingOffset(), venue.nowNanos())
+        begin(replaced, ticket.session)
                 .int64(OrderReplacedEncoder.clientOrderIdEncodingOffset(), clientOrderId)
                 .int64(OrderReplacedEncoder.orderRefEncodingOffset(), order.orderRef())
                 .int64(OrderReplacedEncoder.priceEncodingOffset(), order.price())
                 .int64(OrderReplacedEncoder.quantityEncodingOffset(), order.filled() + order.open())
                 .int64(OrderReplacedEncoder.openQuantityEncodingOffset(), order.open())
                 .int8(OrderReplacedEncoder.keptPlaceEncodingOffset(), (keptPlace ? Flag.Yes : Flag.No).value());
-        send(replaced, ticket.session);
     }
 
     public void massCancelled(Session session, long clientOrderId, int count, boolean unfinished) {
@@ -216,5 +208,9 @@ public final class Responses {
 
     private void send(Outlet<?> outlet, Session session) {
         outlet.send(session.id(), session.nextResponseNumber());
+    }
+
+    private static Transcript begin(Outlet<?> outlet, Session session) {
+        return outlet.begin(session.id(), session.nextResponseNumber());
     }
 }

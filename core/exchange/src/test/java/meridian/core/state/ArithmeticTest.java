@@ -49,10 +49,11 @@ class ArithmeticTest {
     @Test
     void norDoesABalance() {
         State state = new State();
-        new Account(state.accounts).open(1, 0, 1, 0);
-        state.balances.credit(1, 1, Long.MAX_VALUE);
+        Account account = new Account(state.accounts);
+        account.open(1, 0, 1, 0);
+        state.balances.credit(account, 1, Long.MAX_VALUE);
 
-        assertThatThrownBy(() -> state.balances.credit(1, 1, 1)).isInstanceOf(ArithmeticException.class);
+        assertThatThrownBy(() -> state.balances.credit(account, 1, 1)).isInstanceOf(ArithmeticException.class);
         assertThat(state.balances.balance(1, 1)).isEqualTo(Long.MAX_VALUE);
     }
 

@@ -55,12 +55,15 @@ class LadderTest {
     @Test
     void aLostLevelIsNeitherSkippedNorOpenedTwice() {
         Levels levels = new Levels(new Store());
-        int best = levels.open(SIDE + 1);
-        levels.chains().remove(levels.open(SIDE + 2));
-        levels.open(SIDE + 3);
+        int best = levels.occupy(SIDE + 100);
+        int lost = levels.occupy(SIDE + 200);
+        levels.occupy(SIDE + 300);
+        levels.chains().remove(Levels.page(lost));
 
-        assertThatThrownBy(() -> levels.behind(best)).isInstanceOf(DamagedStateException.class);
-        assertThatThrownBy(() -> levels.open(SIDE + 2)).isInstanceOf(DamagedStateException.class);
+        assertThat(levels.behind(best)).isEqualTo(lost);
+        assertThatThrownBy(() -> levels.behindRung(SIDE + 150)).isInstanceOf(DamagedStateException.class);
+        assertThatThrownBy(() -> levels.behindRung(SIDE + 199)).isInstanceOf(DamagedStateException.class);
+        assertThatThrownBy(() -> levels.occupy(SIDE + 200)).isInstanceOf(DamagedStateException.class);
     }
 
     private static Ladder ladderOf(long[] rungs) {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import meridian.core.DamagedStateException;
 import meridian.core.store.Blocks;
+import meridian.core.store.Buckets;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -43,7 +44,7 @@ class OrderIndexTest {
                     long id = plain.ceilingKey(random.nextLong(plain.lastKey() + 1));
                     assertThat(find(id)).isTrue();
                     assertThat(order.row()).isEqualTo(plain.remove(id));
-                    index.remove(account, OrderIndex.orderKey(session(id), id / SESSIONS), order.row());
+                    index.remove(account, OrderIndex.orderKey(session(id), id / SESSIONS), book(id), order.row());
                     rings.remove(account, order);
                     order.remove();
                     assertThat(find(id)).isFalse();
@@ -66,18 +67,19 @@ class OrderIndexTest {
             add(id);
         }
         long block = account.indexBlock();
-        for (long orderRef = 100; 3 * (account.indexEntries() + 1) <= 1 << Blocks.bits(block); orderRef++) {
-            index.add(account, OrderIndex.orderKey(1, orderRef), order.row());
+        for (long orderRef = 100; Buckets.suits(block, account.countIndexEntries(0) + 1); orderRef++) {
+            index.add(account, OrderIndex.orderKey(1, orderRef), 1, order.row());
         }
         for (int place = Blocks.start(block); place < Blocks.end(block); place++) {
-            long entry = index.blocks.getLong(place);
+            long entry = index.buckets.getLong(place);
             for (int bit = 0; bit < Long.SIZE; bit++) {
-                index.blocks.setLong(place, entry ^ 1L << bit);
-                assertThatThrownBy(() -> index.add(account, OrderIndex.orderKey(2, 100), order.row()))
+                index.buckets.setLong(place, entry ^ 1L << bit);
+                assertThatThrownBy(() -> index.add(account, OrderIndex.orderKey(2, 100), 1, order.row()))
                         .isInstanceOf(DamagedStateException.class);
                 account.setIndexBlock(block);
+                account.countIndexEntries(-1);
             }
-            index.blocks.setLong(place, entry);
+            index.buckets.setLong(place, entry);
         }
     }
 
@@ -90,9 +92,9 @@ class OrderIndexTest {
         scrubEverything();
         for (int place = Blocks.start(account.indexBlock()); place < Blocks.end(account.indexBlock()); place++) {
             for (int bit = 0; bit < Long.SIZE; bit++) {
-                index.blocks.damage(place, bit);
+                index.buckets.damage(place, bit);
                 assertThatThrownBy(this::scrubEverything).isInstanceOf(DamagedStateException.class);
-                index.blocks.damage(place, bit);
+                index.buckets.damage(place, bit);
                 scrubEverything();
             }
         }
@@ -103,9 +105,11 @@ class OrderIndexTest {
     }
 
     private void add(long id) {
-        order.create(id, account.id(), book(id), Side.Buy, 100, 0);
+        order.create(id, account.id(), book(id), Side.Buy, 100);
         order.setOrigin(session(id), id / SESSIONS, TimeInForce.GoodTillCancel, SelfTradeRule.CancelResting);
-        index.add(account, OrderIndex.orderKey(session(id), id / SESSIONS), order.row());
+        order.takeRow();
+        order.save();
+        index.add(account, OrderIndex.orderKey(session(id), id / SESSIONS), book(id), order.row());
         rings.add(account, order);
         plain.put(id, order.row());
     }

@@ -11,10 +11,10 @@ class RapidhashTest {
     void itAgreesWithTheLibraryAtEveryLength() {
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < 30_000; step++) {
-            byte[] bytes = new byte[step % 300];
+            byte[] bytes = new byte[step % 7 + step % 300];
             random.nextBytes(bytes);
-            assertThat(Rapidhash.of(bytes, bytes.length))
-                    .isEqualTo(Hashing.rapidhashV3().hashBytesToLong(bytes));
+            assertThat(Rapidhash.of(bytes, step % 7, step % 300))
+                    .isEqualTo(Hashing.rapidhashV3().hashBytesToLong(bytes, step % 7, step % 300));
         }
     }
 }

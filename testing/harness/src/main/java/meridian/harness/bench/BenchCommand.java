@@ -33,7 +33,8 @@ public final class BenchCommand implements Subcommand {
             names = "--threads",
             paramLabel = "N",
             split = ",",
-            description = "With --core-only: the numbers of threads to time the core with. Default: 1.")
+            description =
+                    "With --core-only: the numbers of threads to time the core with, 1 or 2. Default: 2, as in a replica.")
     private List<Integer> threads;
 
     @Override
@@ -52,7 +53,7 @@ public final class BenchCommand implements Subcommand {
 
     private CoreBench.Report timeCore(Workload workload) throws IOException, InterruptedException {
         CoreBench.Report report = new CoreBench(workload, Sizing.replicaHeapFlags(workload), System.out)
-                .run(threads == null ? List.of(1) : threads, options.data, options.keep);
+                .run(threads == null ? List.of(2) : threads, options.data, options.keep);
         if (options.report != null) {
             Report.writeJson(report, options.report);
         }

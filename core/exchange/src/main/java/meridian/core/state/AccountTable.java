@@ -1,0 +1,122 @@
+package meridian.core.state;
+
+import static meridian.core.store.Invariant.invariant;
+
+import java.util.function.IntConsumer;
+import meridian.core.store.Blocks;
+import meridian.core.store.Layout;
+import meridian.core.store.Numbers;
+import meridian.core.store.PooledTable;
+import meridian.core.store.Records;
+import meridian.core.store.RowOrder;
+import meridian.core.store.Store;
+
+/** Records that an account has one of for each asset or instrument that it uses. Row {@link #NONE} stays blank. */
+@SuppressWarnings("this-escape") // The constructor allocates only once the fields that this needs are set.
+public abstract class AccountTable extends PooledTable {
+    private static final int MAX_ID = (1 << Layout.SHORT_ID_BITS) - 1;
+
+    /** In a longer block it is quicker to try each ID in turn than to read all the entries. */
+    private static final int LONGEST_SCANNED_BITS = 7;
+
+    private final HoldingIndex index;
+    private final int kind;
+    private final Accounts accounts;
+    private final Numbers rows = new Numbers(MAX_ID);
+    private int count;
+
+    AccountTable(Store store, Layout layout, Accounts accounts, HoldingIndex index, int kind) {
+        super(store, layout);
+        this.index = index;
+        this.kind = kind;
+        this.accounts = accounts;
+        allocate(NONE);
+    }
+
+    /** The key of an account's record for an asset or instrument. */
+    static int key(int account, int id) {
+        return (account << Layout.SHORT_ID_BITS) | id;
+    }
+
+    /** The lowest ID above this one for which the account has a record, or 0. */
+    public final int nextId(int account, int id) {
+        long block = Account.holdingsBlock(accounts, account);
+        if (Blocks.bits(block) <= LONGEST_SCANNED_BITS) {
+            return index.buckets.nextId(block, kind, id);
+        }
+        for (int next = id + 1; next <= MAX_ID; next++) {
+            if (find(block, next) != NONE) {
+                return next;
+            }
+        }
+        return 0;
+    }
+
+    /** Of all accounts' records. */
+    public final int count() {
+        return count;
+    }
+
+    /** The account's rows, until the next call, and in no order that may reach an output. Their cache misses overlap. */
+    public final Numbers rowsOf(int account) {
+        index.buckets.list(Account.holdingsBlock(accounts, account), kind, 1, MAX_ID, rows);
+        touch(rows, 0);
+        return rows;
+    }
+
+    /** The record's row, not yet checked, or {@link #NONE}. */
+    final int find(long holdingsBlock, int id) {
+        return index.buckets.find(holdingsBlock, HoldingIndex.key(kind, id), 0);
+    }
+
+    /** The same for any account ID at all. */
+    final int locate(int account, int id) {
+        return find(Account.holdingsBlock(accounts, account), id);
+    }
+
+    void enter(Account account, int id, int row) {
+        index.add(account, kind, id, row);
+        count++;
+    }
+
+    void leave(Account account, int id, int row) {
+        index.remove(account, kind, id, row);
+        count--;
+    }
+
+    @Override
+    protected final int insert(long key) {
+        Account owner = new Account(accounts);
+        invariant(owner.find(account(key)), "a record belongs to an account");
+        int row = take(key);
+        enter(owner, id(key), row);
+        return row;
+    }
+
+    @Override
+    public final void forEach(IntConsumer visitor) {
+        accounts.forEach(account -> {
+            for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
+                visitor.accept(check(locate(account, id), key(account, id)));
+            }
+        });
+    }
+
+    @Override
+    protected final RowOrder rowOrder() {
+        return Records::key;
+    }
+
+    @Override
+    protected final String describeKey(long key) {
+        return account(key) + "/" + id(key);
+    }
+
+    static int account(long key) {
+        return (int) (key >>> Layout.SHORT_ID_BITS);
+    }
+
+    static int id(long key) {
+        return (int) key & MAX_ID;
+    }
+}
