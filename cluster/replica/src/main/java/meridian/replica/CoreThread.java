@@ -1,6 +1,7 @@
 package meridian.replica;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import meridian.core.DamagedStateException;
@@ -32,6 +33,7 @@ final class CoreThread implements Duty {
 
     private Follower follower; // None while the replica is loading or fenced.
     private RoleLine[] lines = {};
+private final BooleanSupplier looksWait = () -> LookBudget.anyWaits(lines);
     private long nextUpkeepNanos;
     private long idleNanos = STOPPED_NAP_NANOS;
 
@@ -112,7 +114,7 @@ final class CoreThread implements Duty {
             halfFull = !halfFull;
         }
         boolean mayApply = rolesHaveRoom(nowNanos) && archiveHasRoom && !(halfFull && mayHoldBack);
-        int records = mayApply ? follower.apply() : 0;
+        int records = mayApply ? follower.apply(looksWait) : 0;
         if (records > 0) {
             replicaThread.wakeUp();
             for (RoleLine line : lines) {

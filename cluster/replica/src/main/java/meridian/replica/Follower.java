@@ -2,6 +2,7 @@ package meridian.replica;
 
 import java.util.HashSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
 final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
-    private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
+    private static final int RECORDS_PER_STEP = 256;
+private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
 
     private final Core core;
     private final Stamp start;
@@ -119,16 +121,21 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         return core.control().storage().runningSeconds();
     }
 
-    int apply() {
+    /** A cycle goes on for several steps, unless something else waits for the core's thread. */
+int apply(BooleanSupplier othersWait) {
         if (!gate.admits(core.sequence() + 1)) {
             return 0;
         }
         mayCutShort = !foresight.wanted();
         bytesBeforeCycle = core.transcribedBytes();
-        int records;
+        int records = 0;
         try {
-            records = tail.poll(mayCutShort ? readAhead : foresight, Publishing.RECORDS_PER_CYCLE);
-            readAhead.flush();
+            int polled;
+            do {
+                polled = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_STEP);
+                readAhead.flush();
+                records += polled;
+            } while (polled == RECORDS_PER_STEP && records < Publishing.RECORDS_PER_CYCLE && !cutShort && !othersWait.getAsBoolean());
         } catch (UnknownVersionException | DamagedStateException e) {
             publish(); // For the search for the first wrong number.
             throw e;

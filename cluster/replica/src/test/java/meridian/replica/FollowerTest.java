@@ -32,8 +32,8 @@ class FollowerTest {
         Follower witness = follower(List.of());
 
         int responses = 0;
-        while (gateway.apply() > 0) {
-            witness.apply();
+        while (gateway.apply(() -> false) > 0) {
+            witness.apply(() -> false);
             int[] released = {0};
             recent.release(
                     witness.applied(), RECORDS, (channel, key, number, message, offset, length) -> released[0]++);
