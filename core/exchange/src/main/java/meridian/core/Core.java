@@ -276,7 +276,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         Snapshot.write(state.store, savedColumns(), chain(), out);
     }
 
-    /** Checks every row and copies the state, in a fraction of the time that {@link #writeSnapshot} takes. */
+    /** Takes a few milliseconds, however large the state. Trading is a little slower until the result is written or closed. */
     public FrozenState freeze() {
         return new FrozenState(state.store, savedColumns(), chain());
     }

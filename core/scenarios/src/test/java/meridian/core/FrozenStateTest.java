@@ -10,6 +10,8 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
@@ -110,6 +112,68 @@ class FrozenStateTest {
         }
 
         assertThat(stopNanos).isLessThan(encodingNanos / 2);
+    }
+
+    /** Accounts, sessions, positions and orders are all too many to be copied at once. */
+    @Test
+    void twoCopiesThatAreWrittenWhileTheCoreTradesEachGiveTheSnapshotOfTheirMoment() throws Exception {
+        Crowd crowd = new Crowd(BOOKS);
+        IntConsumer trade = largeMarket(crowd);
+        for (int round = 0; round < 3; round++) {
+            byte[] expectedFirst = Cores.snapshot(crowd.core);
+            FutureTask<byte[]> first = writing(crowd.core.freeze());
+            trade.accept(2_000);
+            byte[] expectedSecond = Cores.snapshot(crowd.core);
+            FutureTask<byte[]> second = writing(crowd.core.freeze());
+
+            new Thread(second).start();
+            new Thread(first).start();
+            while (!first.isDone() || !second.isDone()) {
+                trade.accept(10);
+            }
+
+            assertThat(Arrays.mismatch(first.get(), expectedFirst)).isEqualTo(-1);
+            assertThat(Arrays.mismatch(second.get(), expectedSecond)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aDamagedRowOfALargeTableIsNotWritten() {
+        Crowd crowd = new Crowd(BOOKS);
+        largeMarket(crowd);
+        crowd.core.corrupt("order", 1);
+
+        try (FrozenState frozen = crowd.core.freeze()) {
+            assertThatThrownBy(() -> frozen.writeSnapshot(OutputStream.nullOutputStream())).isInstanceOf(DamagedStateException.class);
+        }
+    }
+
+    private static IntConsumer largeMarket(Crowd crowd) {
+        Random random = new Random(1);
+        int[] sessions = IntStream.rangeClosed(1, 40_000).map(account -> crowd.open(account, 1_000_000)).toArray();
+        IntConsumer trade = orders -> {
+            for (int order = 0; order < orders; order++) {
+                boolean buys = random.nextBoolean();
+                int session = sessions[random.nextInt(sessions.length)];
+                crowd.order(session, 1 + random.nextInt(BOOKS), buys ? Side.Buy : Side.Sell, 1 + random.nextInt(3), Crowd.PRICE + (buys ? -1 : 1) * random.nextInt(-2, 8));
+                if (random.nextInt(5) == 0) {
+                    crowd.send.massCancel(session, 0);
+                }
+            }
+        };
+        trade.accept(150_000);
+        assertThat(crowd.core.openOrders()).isGreaterThan(20_000);
+        return trade;
+    }
+
+    private static FutureTask<byte[]> writing(FrozenState frozen) {
+        return new FutureTask<>(() -> {
+            try (frozen) {
+                ByteArrayOutputStream written = new ByteArrayOutputStream();
+                frozen.writeSnapshot(written);
+                return written.toByteArray();
+            }
+        });
     }
 
     @Test

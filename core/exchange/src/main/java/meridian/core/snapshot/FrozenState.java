@@ -14,9 +14,9 @@ public final class FrozenState implements AutoCloseable {
     private final long hash;
     private final long chain;
 
-    /** Throws if any row of the state is damaged. */
+    /** Throws if a small table is damaged. A large one's rows are checked as they are written. */
     public FrozenState(Store store, SavedColumns saved, long chain) {
-        store.scrub(Math.toIntExact(store.rows()));
+        
         this.saved = saved;
         this.hash = store.hash();
         this.chain = chain;
@@ -30,7 +30,12 @@ public final class FrozenState implements AutoCloseable {
 
     /** Gives the bytes that the core itself would have written at that moment. */
     public void writeSnapshot(OutputStream out) throws IOException {
-        Snapshot.write(tables, saved, hash, chain, out);
+        try {
+tables.forEach(FrozenTable::copy);
+} catch (OutOfMemoryError e) {
+throw new IOException("there is no memory for a copy of the state: " + e.getMessage(), e);
+}
+Snapshot.write(tables, saved, hash, chain, out);
     }
 
     @Override

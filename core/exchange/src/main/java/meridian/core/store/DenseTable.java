@@ -28,4 +28,9 @@ public abstract class DenseTable extends Table {
             }
         }
     }
+
+@Override
+protected final RowOrder rowOrder() {
+return Records::key;
+}
 }

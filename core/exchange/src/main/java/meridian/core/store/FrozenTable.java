@@ -1,5 +1,6 @@
 package meridian.core.store;
 
+import java.util.stream.IntStream;
 import static meridian.core.store.Invariant.invariant;
 
 import java.nio.ByteBuffer;
@@ -11,13 +12,17 @@ import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 
 /**
- * A table's rows as they were at one moment, for another thread to read while the core goes on. Copying slabs is many times
- * quicker than visiting records. The copy lies outside the heap, where it would stay as old garbage, and must be closed.
+ * A table's rows as they were at one moment, for another thread to read while the core goes on. A small table is copied at once.
+ * A large one is copied by that thread while it changes, and an {@link UndoLog} then takes the changes back.
+ * The copy lies outside the heap, where it would stay as old garbage, and must be closed.
  */
 public final class FrozenTable implements Records, AutoCloseable {
     private static final long START = UnsafeApi.arrayBaseOffset(long[].class);
 
-    private final String name;
+    /** It must cover the venue and the instruments, whose cursors write without moving. */
+private static final int MOST_SLABS_AT_ONCE = 8;
+
+private final String name;
     private final Column[] columns;
     private final int width;
     private final int highestRow;
@@ -27,7 +32,11 @@ public final class FrozenTable implements Records, AutoCloseable {
     /** The row that was read last. */
     private final long[] words;
 
-    private RankedRows rows;
+    /** The table's own slabs, until they have been copied. */
+private long[][] originals;
+
+private UndoLog undoLog;
+private RankedRows rows;
     private int loaded = -1;
 
     /** For the thread that owns the table. */
@@ -40,26 +49,40 @@ public final class FrozenTable implements Records, AutoCloseable {
         words = new long[width];
         memory = new ByteBuffer[highestRow * width / Slabs.WORDS + 1];
         slabs = new LongBuffer[memory.length];
+        originals = IntStream.range(0, memory.length).mapToObj(table::slabOrNull).toArray(long[][]::new);
+        if (order != null && memory.length > MOST_SLABS_AT_ONCE) {
+            undoLog = table.beginUndoLog();
+            return;
+        }
         try {
-            copy(table);
-        } catch (OutOfMemoryError e) {
+            table.checkRows(0, highestRow + 1);
+            copy();
+            if (order == null) {
+                rows = new RankedRows(highestRow + 1);
+                table.forEach(row -> rows.add(0, row));
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
             close(); // No collection may come for a long time.
             throw e;
         }
     }
 
-    private void copy(Table table) {
+    /** Must come before any reading, and should come soon. */
+public void copy() {
+if (originals == null) {
+return;
+}
         for (int index = 0; index < memory.length; index++) {
-            long[] slab = table.slabOrNull(index);
+            long[] slab = originals[index];
             if (slab != null) {
                 int used = Math.min(Slabs.WORDS, (highestRow + 1) * width - index * Slabs.WORDS);
                 memory[index] = ByteBuffer.allocateDirect(used * Long.BYTES).order(ByteOrder.nativeOrder());
                 slabs[index] = memory[index].asLongBuffer().put(slab, Slabs.PADDING_WORDS, used);
             }
         }
-        if (order == null) {
-            rows = new RankedRows(highestRow + 1);
-            table.forEach(row -> rows.add(0, row));
+        originals = null;
+        if (undoLog != null) {
+            undoLog.undoAll((word, value) -> slabs[word / Slabs.WORDS].put(word % Slabs.WORDS, value));
         }
     }
 
@@ -82,7 +105,7 @@ public final class FrozenTable implements Records, AutoCloseable {
     private void rank() {
         rows = new RankedRows(highestRow);
         for (int row = 1; row <= highestRow; row++) {
-            long rank = key(row) == 0 ? RowOrder.FOLLOWS_ANOTHER : order.rank(this, row);
+            long rank = slabs[row * width / Slabs.WORDS] == null || key(row) == 0 ? RowOrder.FOLLOWS_ANOTHER : order.rank(this, row);
             if (rank != RowOrder.FOLLOWS_ANOTHER) {
                 rows.add(rank, row);
             }
@@ -140,6 +163,9 @@ public final class FrozenTable implements Records, AutoCloseable {
 
     @Override
     public void close() {
+if (undoLog != null) {
+undoLog.close();
+}
         for (ByteBuffer slab : memory) {
             BufferUtil.free(slab);
         }

@@ -27,7 +27,7 @@ public abstract class PooledTable extends Table {
 
     /** Frees a checked row, whose logical fields are all 0. */
     protected final void recycle(int row) {
-        release(slab(row, width), start(row, width), row, width);
+        release(slabToChange(row, width), start(row, width), row, width);
     }
 
     final int takeFree() {

@@ -10,6 +10,7 @@ abstract class Rows extends Slabs {
     final int width;
 
     private int highestRow;
+private UndoLog undoLog;
 
     Rows(Store store, int width) {
         super(store);
@@ -54,12 +55,29 @@ abstract class Rows extends Slabs {
         return Objects.requireNonNull(slabOrNull(row, width));
     }
 
+    final long[] slabToChange(int row, int width) {
+        long[] slab = slab(row, width);
+        beforeChange(slab, start(row, width), row);
+        return slab;
+    }
+
+    final void beforeChange(long[] slab, long start, int row) {
+        if (undoLog != null) {
+            undoLog = undoLog.keep(slab, start, row);
+        }
+    }
+
+    final UndoLog beginUndoLog() {
+        undoLog = new UndoLog(width, highestRow, undoLog);
+        return undoLog;
+    }
+
     final long word(int row, int word) {
         return Words.load(slab(row, width), start(row, width), word);
     }
 
     final void setWord(int row, int word, long value) {
-        Words.add(slab(row, width), start(row, width), word, value - word(row, word));
+        Words.add(slabToChange(row, width), start(row, width), word, value - word(row, word));
     }
 
     final boolean isSealed(int row) {

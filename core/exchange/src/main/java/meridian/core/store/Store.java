@@ -68,10 +68,7 @@ public final class Store {
 
     private int scrub(Table table, int most) {
         int steps = Math.min(most, table.highestRow() + 1 - step);
-        int damaged = table.firstDamaged(step, step + steps);
-        if (damaged < step + steps) {
-            table.check(damaged);
-        }
+        table.checkRows(step, step + steps);
         return advance(steps, table.highestRow() + 1);
     }
 

@@ -72,7 +72,7 @@ public abstract class Table extends Rows implements Records {
     }
 
     public final void set(int row, Column column, long value) {
-        long[] slab = slab(row, column.width());
+        long[] slab = slabToChange(row, column.width());
         long start = start(row, column.width());
         long weight = column.write(slab, start, value);
         if (column.weight() != 0) {
@@ -112,6 +112,14 @@ public abstract class Table extends Rows implements Records {
             throw damaged(row);
         }
         return row;
+    }
+
+    /** Checks those that exist, from one up to but not including another. */
+    final void checkRows(int from, int to) {
+        int first = firstDamaged(from, to);
+        if (first < to) {
+            throw damaged(first);
+        }
     }
 
     /** For a row that nearly every order reads: see {@link Store#trusting}. */
