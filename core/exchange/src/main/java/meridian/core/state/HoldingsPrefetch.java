@@ -65,11 +65,11 @@ final class HoldingsPrefetch {
             int row = index.peek(blocks[place], keys[place]);
             positions.addIf(perpetuals[place], row);
             balances.addIf(1 - perpetuals[place], row);
-            absent += (row - 1) >>> (Integer.SIZE - 1);
+            absent += perpetuals[place] & ((row - 1) >> (Integer.SIZE - 1));
         }
         state.positions.touch(positions, 0);
         state.balances.touch(balances, 0);
-        state.positions.touchFree(absent / 2);
+        state.positions.touchFree(absent);
         accounts.clear();
         margined.clear();
         balances.clear();

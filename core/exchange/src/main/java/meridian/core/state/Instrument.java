@@ -191,7 +191,12 @@ public final class Instrument extends Cursor {
         return get(REFERENCE_PRICE);
     }
 
-    public long markPrice() {
+    /** How far the mark of a perpetual may move against what a resting order has reserved for. */
+public long lapseDistance() {
+return Arithmetic.bps(referencePrice(), maintenanceMarginBps() / 2);
+}
+
+public long markPrice() {
         return isPerpetual() ? referencePrice() : 0;
     }
 

@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import meridian.core.store.Chains;
 import static meridian.core.store.Invariant.invariant;
 
 import meridian.core.store.Column;
@@ -81,6 +82,16 @@ final class Ladder extends KeyedTable {
         }
         invariant(below != 0, WHOLE);
         return 0;
+    }
+
+    /** For reading ahead. */
+    static int hashOfMask(long rung) {
+        return Chains.hash(key(0, rung));
+    }
+
+    /** For reading ahead: a guess at {@link #after}, which is right if that is near. */
+    long peekAfter(long rung) {
+        return (rung & -Long.SIZE) + Long.numberOfTrailingZeros(peek(peekRow(key(0, rung)), MASK) & (-2L << rung));
     }
 
     private long lowestUnder(int tier, long bit) {

@@ -32,7 +32,7 @@ final class Levels extends KeyedTable {
     private static final Column PREVIOUS = LAYOUT.derived("previous", 25);
     private static final Column NEXT = LAYOUT.derived("next", 25);
 
-    private final Ladder ladder;
+    final Ladder ladder;
 
     Levels(Store store) {
         super(store, LAYOUT);
@@ -96,7 +96,11 @@ final class Levels extends KeyedTable {
         return later != 0 ? best(page(level), later) : best((int) peek(page(level), NEXT));
     }
 
-    /** The rung itself need not be occupied. */
+    int peekPrevious(int page) {
+return (int) peek(page, PREVIOUS);
+}
+
+/** The rung itself need not be occupied. */
     int behindRung(long rung) {
         int page = find(pageKey(rung));
         if (page != NONE) {

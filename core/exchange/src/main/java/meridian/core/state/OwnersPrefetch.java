@@ -11,7 +11,7 @@ final class OwnersPrefetch {
     private final Numbers accounts;
     private final long[] keys;
     private final long[] blocks;
-    private final long[] entries;
+    private final Numbers buckets;
 
     OwnersPrefetch(State state, int capacity) {
         this.state = state;
@@ -20,7 +20,7 @@ final class OwnersPrefetch {
         accounts = new Numbers(capacity);
         keys = new long[capacity];
         blocks = new long[capacity];
-        entries = new long[capacity];
+        buckets = new Numbers(capacity);
     }
 
     /** Returns the place under which to ask for what {@link #run} finds. */
@@ -39,17 +39,19 @@ final class OwnersPrefetch {
         return sessions.size - 1;
     }
 
-    void run() {
+void run() {
         int count = sessions.size;
+        state.sessions.touch(sessions, 0);
         for (int place = 0; place < count; place++) {
             accounts.values[place] = (int) state.sessions.peek(sessions.values[place], Session.ACCOUNT);
         }
+        accounts.size = buckets.size = count;
+        state.accounts.touch(accounts, 0);
         for (int place = 0; place < count; place++) {
             blocks[place] = Account.peekIndexBlock(state.accounts, accounts.values[place]);
+            buckets.values[place] = Buckets.home(blocks[place], keys[place]);
         }
-        for (int place = 0; place < count; place++) {
-            entries[place] = index.buckets.getLong(Buckets.home(blocks[place], keys[place]));
-        }
+        index.buckets.touchWords(buckets, 1, 0);
     }
 
     int size() {

@@ -29,6 +29,7 @@ public final class Prefetch {
     private final OwnersPrefetch rings;
     private final HoldingsPrefetch holdings;
     private final SweepPrefetch sweeps;
+private final LevelsPrefetch resting;
     private final int capacity;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
@@ -49,10 +50,7 @@ public final class Prefetch {
     private final Numbers touchedLevels;
     private final Numbers pages;
 
-    /** Of the orders that will rest. */
-    private final long[] rungs;
-
-    private int resting;
+    
 
     public Prefetch(State state, int requests) {
         capacity = ORDERS * requests;
@@ -75,7 +73,7 @@ public final class Prefetch {
         secondLines = new Numbers(capacity);
         touchedLevels = new Numbers(requests + capacity);
         pages = new Numbers(requests + capacity);
-        rungs = new long[requests];
+        resting = new LevelsPrefetch(state, requests);
     }
 
     public void expectOrder(int session, long orderRef, int instrument, Side side, long price, long quantity) {
@@ -123,6 +121,13 @@ public final class Prefetch {
         fetchAroundChanged();
     }
 
+    /** The same for a walk that only reads the orders. */
+    public void beforeWalk(Instrument instrument, Side restingSide, long limit, long quantity) {
+        sweeps.expect(instrument, restingSide, limit, quantity);
+        sweeps.run(changed, capacity);
+        changed.clear();
+    }
+
     void beforeCancelling(Numbers rows) {
         for (int index = 0; index < rows.size; index++) {
             changed.add(rows.values[index]);
@@ -167,13 +172,13 @@ public final class Prefetch {
             sweeps.expect(instrument, facing, price, quantity);
             return 1;
         }
-        rungs[resting++] = Levels.rung(instrument, sells, price);
+        resting.expect(Levels.rung(instrument, sells, price));
         return 0;
     }
 
     private void fetchAroundChanged() {
         int joinedRings = rings.size();
-        listJoinedLevels();
+        
         sweeps.run(changed, capacity);
         listAroundChanged();
         orders.touch(neighbours, 0);
@@ -181,30 +186,22 @@ public final class Prefetch {
         levels.touch(pages, 0);
         levels.touchWords(touchedLevels, Level.WORDS, 0);
         owners.run();
-        touchQueueEnds();
+        
         touchRings(joinedRings);
         holdings.run();
-        orders.touchFree(resting - changed.size);
-        resting = 0;
+        orders.touchFree(resting.size() * 5 / 4 - changed.size);
+resting.run();
         changed.clear();
         owners.clear();
     }
 
-    private void listJoinedLevels() {
-        pages.clear();
-        for (int index = 0; index < resting; index++) {
-            pages.add(Chains.hash(Levels.pageKey(rungs[index])));
-        }
-        levels.chains().findHeads(pages);
-        touchedLevels.clear();
-        for (int index = 0; index < resting; index++) {
-            touchedLevels.add(Levels.level(pages.values[index], rungs[index]));
-        }
-    }
+
 
     private void listAroundChanged() {
         neighbours.clear();
         secondLines.clear();
+pages.clear();
+touchedLevels.clear();
         for (int index = 0; index < changed.size; index++) {
             int order = changed.values[index];
             int level = Order.peekLevel(orders, order);
@@ -228,13 +225,7 @@ public final class Prefetch {
         }
     }
 
-    private void touchQueueEnds() {
-        neighbours.clear();
-        for (int index = 0; index < resting; index++) {
-            neighbours.add(Level.peekLast(levels, touchedLevels.values[index]));
-        }
-        orders.touch(neighbours, 0);
-    }
+
 
     private void touchRings(int joined) {
         neighbours.clear();

@@ -15,22 +15,29 @@ final class SweepPrefetch {
     /** By side of a book: its sweep, unless that is another side's. */
     private final short[] sweepOfSide = new short[2 * (Instruments.MAX_ID + 1)];
 
-    // For each sweep: its next level, its limit, and what it still wants.
+    // For each sweep: its next level, the rungs before which orders have lapsed and after which it stops, and what it still wants.
     private final Numbers sweeps;
-    private final long[] lastRungs;
+    private final long[] liveRungs;
+private final long[] lastRungs;
     private final long[] wanted;
 
     // For each queue: its next order, and what is still wanted there.
     private final Numbers queues;
     private final long[] wantedOfQueue;
 
+private final Numbers pages;
+private final Numbers partlyFilled;
+
     SweepPrefetch(State state, int takers, int makers) {
         orders = state.orders;
         levels = state.levels;
         sweeps = new Numbers(takers);
-        lastRungs = new long[takers + 1];
+        liveRungs = new long[takers + 1];
+lastRungs = new long[takers + 1];
         wanted = new long[takers + 1];
         queues = new Numbers(makers);
+pages = new Numbers(takers);
+partlyFilled = new Numbers(makers);
         wantedOfQueue = new long[makers + 1];
     }
 
@@ -43,6 +50,8 @@ final class SweepPrefetch {
             sweep = sweeps.size;
             sweepOfSide[side] = (short) sweep;
             sweeps.add(best);
+            long lapsing = instrument.referencePrice() + Sides.signed(resting, instrument.lapseDistance());
+            liveRungs[sweep] = instrument.perpetualBit() * Levels.rung(instrument, Sides.sells(resting), lapsing);
             lastRungs[sweep] = 0;
             wanted[sweep] = 0;
         }
@@ -59,21 +68,29 @@ final class SweepPrefetch {
         while (queues.size > 0 && makers.size + queues.size <= most) {
             meetOrders(makers);
         }
-        sweeps.clear();
-        queues.clear();
+        orders.touch(partlyFilled, 1);
+partlyFilled.clear();
+sweeps.clear();
+queues.clear();
     }
 
     private void enterLevels() {
-        levels.touchWords(sweeps, Level.WORDS, 0);
         int count = sweeps.size;
+        pages.clear();
+        for (int sweep = 0; sweep < count; sweep++) {
+            pages.add(Levels.page(sweeps.values[sweep]));
+        }
+        levels.touch(pages, 0);
+        levels.touchWords(sweeps, Level.WORDS, 0);
         sweeps.clear();
         for (int sweep = 0; sweep < count; sweep++) {
             int level = sweeps.values[sweep];
             wantedOfQueue[queues.size] = wanted[sweep];
             queues.add(Level.peekFirst(levels, level));
-            long left = wanted[sweep] - Level.peekQuantity(levels, level);
+            long left = wanted[sweep] - noneNegative(levels.rung(level) - liveRungs[sweep]) * Level.peekQuantity(levels, level);
             int next = levels.peekBehind(level);
-            lastRungs[sweeps.size] = lastRungs[sweep];
+            liveRungs[sweeps.size] = liveRungs[sweep];
+lastRungs[sweeps.size] = lastRungs[sweep];
             wanted[sweeps.size] = left;
             sweeps.addIf(noneNegative((left - 1) | (next - 1) | (lastRungs[sweep] - levels.rung(next))), next);
         }
@@ -88,7 +105,8 @@ final class SweepPrefetch {
             makers.add(row);
             long left = wantedOfQueue[queue] - orders.peek(row, Order.OPEN);
             int next = (int) orders.peek(row, Order.QUEUE.next());
-            wantedOfQueue[queues.size] = left;
+            partlyFilled.addIf(1 - noneNegative(left), row);
+wantedOfQueue[queues.size] = left;
             queues.addIf(noneNegative((left - 1) | (next - 1)), next);
         }
     }

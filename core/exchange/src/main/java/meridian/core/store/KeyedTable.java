@@ -5,7 +5,9 @@ import java.util.function.IntConsumer;
 /** Derived records that are found by their keys. The layout must be {@link Layout#chained}. */
 @SuppressWarnings("this-escape") // Chains is given the table once the superclass has laid it out.
 public abstract class KeyedTable extends PooledTable {
-    private final Chains chains = new Chains(this);
+    private static final int TRUSTED_STEPS = 4;
+
+private final Chains chains = new Chains(this);
 
     protected KeyedTable(Store store, Layout layout) {
         super(store, layout);
@@ -14,8 +16,9 @@ public abstract class KeyedTable extends PooledTable {
     /** Returns the checked row, or {@link #NONE}. */
     public final int find(long key) {
         int row = chains.first(Chains.hash(key));
-        while (row != NONE && peekKey(row, width) != key) {
-            row = chains.next(check(row));
+        for (int step = 0; row != NONE && peekKey(row, width) != key; step++) {
+            // A damaged link must not make a circle.
+            row = chains.next(step < TRUSTED_STEPS ? checkUnlessTrusting(row) : check(row));
         }
         return row == NONE ? NONE : checkUnlessTrusting(row);
     }
@@ -23,7 +26,7 @@ public abstract class KeyedTable extends PooledTable {
     /** For reading ahead: as {@link #find}, but it checks nothing and soon gives up. */
     public final int peekRow(long key) {
         int row = chains.first(Chains.hash(key));
-        for (int step = 0; step < 2 && row != NONE && peekKey(row, width) != key; step++) {
+        for (int step = 0; step < TRUSTED_STEPS && row != NONE && peekKey(row, width) != key; step++) {
             row = (int) getLong(row * width + Chains.LINK);
         }
         return row;

@@ -16,7 +16,10 @@ public abstract class PooledTable extends Table {
         for (int place = Math.max(0, free - rows); place < free; place++) {
             sum += getLong(freeRows.getInt(place) * width);
         }
-        touched = sum;
+        for (int fresh = 1; fresh <= rows - free; fresh++) {
+sum += getLong((highestRow() + fresh) * width);
+}
+touched = sum;
     }
 
     protected final int take(long key) {

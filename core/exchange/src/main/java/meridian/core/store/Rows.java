@@ -33,7 +33,7 @@ private UndoLog undoLog;
     }
 
     /** Likewise. */
-    protected final long peekKey(int row, int width) {
+    public final long peekKey(int row, int width) {
         return getLong(row * width + Words.KEY);
     }
 

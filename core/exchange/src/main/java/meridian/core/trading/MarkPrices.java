@@ -80,9 +80,13 @@ final class MarkPrices {
                 pricing.impactNotional(perpetual.id()),
                 perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
         long standingSince = pricing.feedNumberAtIndex(perpetual.id());
-        long lapsing = index + Sides.signed(side, Risk.lapseDistance(perpetual));
+        long lapsing = index + Sides.signed(side, perpetual.lapseDistance());
         if (books.crosses(perpetual, Sides.opposite(side), lapsing)) {
             prefetch.beforeSweep(perpetual, side, lapsing, Long.MAX_VALUE);
+        }
+        if (books.crosses(perpetual, Sides.opposite(side), index)) {
+            long quantity = perpetual.priceOf(missing, index) + 1; // A price and a quantity are alike factors.
+            prefetch.beforeWalk(perpetual, side, index, quantity);
         }
         int row = books.first(perpetual, side);
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {

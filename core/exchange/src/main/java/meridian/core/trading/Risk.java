@@ -85,12 +85,10 @@ final class Risk {
     static boolean hasLapsed(Instrument instrument, Order order) {
         long mark = instrument.referencePrice();
         return instrument.isPerpetual()
-                && Sides.signed(order.side(), order.reservedMark() - mark) > lapseDistance(instrument);
+                && Sides.signed(order.side(), order.reservedMark() - mark) > instrument.lapseDistance();
     }
 
-    static long lapseDistance(Instrument perpetual) {
-        return bps(perpetual.referencePrice(), perpetual.maintenanceMarginBps() / 2);
-    }
+
 
     /** Opens an order that has its price and nothing open, at the present mark. */
     void reserve(Ticket ticket, long quantity) {
