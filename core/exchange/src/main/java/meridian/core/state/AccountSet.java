@@ -14,7 +14,9 @@ public final class AccountSet extends SummedSlabs {
     }
 
     public void add(int account) {
-        setLong(account / Long.SIZE, getLong(account / Long.SIZE) | 1L << account);
+        if (!contains(account)) {
+setLong(account / Long.SIZE, getLong(account / Long.SIZE) | 1L << account);
+}
     }
 
     public void remove(int account) {

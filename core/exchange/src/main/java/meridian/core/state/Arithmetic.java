@@ -11,7 +11,16 @@ public final class Arithmetic {
 
     /** Rounds toward zero. */
     public static long bps(long amount, long rate) {
-        return truncate(amount, rate, BPS);
+        return isSmall(amount, rate) ? amount * rate / BPS : truncate(amount, rate, BPS);
+    }
+
+    public static long bpsUp(long amount, long rate) {
+        return isSmall(amount, rate) ? (amount * rate + BPS - 1) / BPS : ceil(amount, rate, BPS);
+    }
+
+    /** Neither is negative, and their product is far inside 64 bits. */
+    private static boolean isSmall(long amount, long rate) {
+        return ((amount >>> 48) | (rate >>> 14)) == 0;
     }
 
     public static long truncate(long a, long b, long divisor) {

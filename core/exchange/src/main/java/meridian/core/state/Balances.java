@@ -38,22 +38,27 @@ public final class Balances extends AccountTable {
     /** Returns the new balance. */
     public long credit(Account account, int asset, long amount) {
         asked.find(account.id(), asset).addIfAbsent(account, asset);
-        return credit(asked, account.id(), amount);
+        if (asset == Assets.MARGIN_ASSET) {
+noteChange(account.id());
+}
+return credit(asked, amount);
     }
 
-    long credit(Balance balance, int account, long amount) {
+    long credit(Balance balance, long amount) {
         int asset = balance.id();
         long before = balance.amount();
         long after = balance.credit(amount);
         if ((before | after) < 0) {
             assets.addOverdrawn(asset, Math.min(0, before) - Math.min(0, after));
         }
-        if (asset == Assets.MARGIN_ASSET) {
-            changed.add(account);
-            touchedAccounts.add(account);
-        }
         return after;
-    }
+}
+
+/** For any account whose equity or margin may be about to change. */
+void noteChange(int account) {
+changed.add(account);
+touchedAccounts.add(account);
+}
 
     /** Not yet checked, or {@link #NONE}. */
     int rowOf(int account, int asset) {

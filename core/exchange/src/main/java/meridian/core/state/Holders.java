@@ -23,6 +23,7 @@ public final class Holders {
     private final Places places;
     private final int[] counts = new int[SIDES];
     private final Largest[] lists = new Largest[SIDES];
+private int listedSides;
 
     Holders(Positions positions, Places places) {
         this.positions = positions;
@@ -38,7 +39,8 @@ public final class Holders {
     public int largest(int instrument, long sign, long nowNanos) {
         int side = side(instrument, sign);
         if (lists[side] == null || lists[side].length == 0) {
-            lists[side] = list(instrument, sign);
+            listedSides += lists[side] == null ? 1 : 0;
+lists[side] = list(instrument, sign);
         }
         Largest list = lists[side];
         list.askedNanos = nowNanos;
@@ -50,16 +52,27 @@ public final class Holders {
     }
 
     public void onMove(int account, int instrument, long sizeBefore, long size) {
-        if (sizeBefore != 0) {
-            int side = side(instrument, sizeBefore);
-            counts[side]--;
+        counts[side(instrument, 1)] += (int) (isPositive(size) - isPositive(sizeBefore));
+        counts[side(instrument, -1)] += (int) (isPositive(-size) - isPositive(-sizeBefore));
+        if (listedSides > 0) {
+            relist(account, instrument, sizeBefore, size);
+        }
+    }
+
+    private static long isPositive(long size) {
+        return -size >>> (Long.SIZE - 1);
+    }
+
+    private void relist(int account, int instrument, long sizeBefore, long size) {
+        if (sizeBefore != 0) { int side = side(instrument, sizeBefore);
+            
             if (lists[side] != null) {
                 lists[side].remove(rank(account, Math.abs(sizeBefore)));
             }
         }
         if (size != 0) {
             int side = side(instrument, size);
-            counts[side]++;
+            
             if (lists[side] != null) {
                 lists[side].offer(rank(account, Math.abs(size)));
             }
@@ -70,6 +83,7 @@ public final class Holders {
         for (int side = 0; side < SIDES; side++) {
             if (lists[side] != null && nowNanos - lists[side].askedNanos > KEPT_NANOS) {
                 lists[side] = null;
+listedSides--;
             }
         }
     }

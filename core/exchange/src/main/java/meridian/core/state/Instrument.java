@@ -14,14 +14,34 @@ import meridian.protocol.sbe.Side;
 /** One instrument's terms and prices. */
 public final class Instrument extends Cursor {
     /** An atom of notional and an atom of fee, for each of the most executions that one order can have. */
-    private static final long FRACTIONAL_SLACK = 3_000;
+    private static final int FRACTIONAL_SLACK = 3_000;
 
     private final Instruments table;
+
+    // Copies of the fixed terms that are read many times for each order.
+    private final int perpetual;
+    private final int baseAsset;
+    private final int quoteAsset;
+    private final int takerFeeBps;
+    private final int initialMarginBps;
+    private final int slack;
+    private final long tierQuantity;
+
+    /** Is 0 if there is a divisor. */
+    private final long multiplier;
 
     Instrument(Instruments table, int id) {
         super(table, Instruments.WIDTH);
         moveTo(id, Instruments.WIDTH);
         this.table = table;
+        perpetual = get(KIND) == InstrumentKind.Perpetual.value() ? 1 : 0;
+        baseAsset = getInt(BASE_ASSET);
+        quoteAsset = getInt(QUOTE_ASSET);
+        takerFeeBps = getInt(TAKER_FEE_BPS);
+        initialMarginBps = getInt(INITIAL_MARGIN_BPS);
+        tierQuantity = get(TIER_QUANTITY);
+        slack = get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK;
+        multiplier = get(DIVISOR) == 1 ? get(MULTIPLIER) : 0;
     }
 
     public int id() {
@@ -38,20 +58,20 @@ public final class Instrument extends Cursor {
     }
 
     public boolean isPerpetual() {
-        return get(KIND) == InstrumentKind.Perpetual.value();
+        return perpetual != 0;
     }
 
     /** Is 1 for a perpetual and 0 for a spot book. */
     int perpetualBit() {
-        return ((int) get(KIND) ^ InstrumentKind.Spot.value()) & 1;
+        return perpetual;
     }
 
     public int baseAsset() {
-        return (int) get(BASE_ASSET);
+        return baseAsset;
     }
 
     public int quoteAsset() {
-        return (int) get(QUOTE_ASSET);
+        return quoteAsset;
     }
 
     /** What an order on this side sets aside. */
@@ -92,11 +112,11 @@ public final class Instrument extends Cursor {
     }
 
     public int takerFeeBps() {
-        return (int) get(TAKER_FEE_BPS);
+        return takerFeeBps;
     }
 
     public int initialMarginBps() {
-        return (int) get(INITIAL_MARGIN_BPS);
+        return initialMarginBps;
     }
 
     public int maintenanceMarginBps() {
@@ -108,7 +128,7 @@ public final class Instrument extends Cursor {
     }
 
     public long tierQuantity() {
-        return get(TIER_QUANTITY);
+        return tierQuantity;
     }
 
     public long maxOpenInterest() {
@@ -129,12 +149,11 @@ public final class Instrument extends Cursor {
 
     /** What a quantity is worth at a price, in quote atoms, rounded down. */
     public long down(long price, long quantity) {
-        long divisor = get(DIVISOR);
-        return divisor == 1 ? price * quantity * get(MULTIPLIER) : Arithmetic.floor(price, quantity, divisor);
+        return multiplier != 0 ? price * quantity * multiplier : Arithmetic.floor(price, quantity, get(DIVISOR));
     }
 
     public long up(long price, long quantity) {
-        return -down(price, -quantity);
+        return multiplier != 0 ? price * quantity * multiplier : -down(price, -quantity);
     }
 
     /** The price at which a quantity is worth this amount, rounded down. */
@@ -149,7 +168,7 @@ public final class Instrument extends Cursor {
 
     /** The most that rounding can cost one incoming order. */
     public long slack() {
-        return get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK;
+        return slack;
     }
 
     public long baseAtoms(long quantity) {

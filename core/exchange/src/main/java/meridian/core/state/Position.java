@@ -13,8 +13,8 @@ public final class Position extends AccountCursor {
     private static final Column SIZE = LAYOUT.number("size");
     private static final Column COST = LAYOUT.number("cost");
     private static final Column PAID = LAYOUT.number("paidFundingIndex");
-    private static final Column BUYS = LAYOUT.unsigned("buys", Long.SIZE - 1);
-    private static final Column SELLS = LAYOUT.unsigned("sells", Long.SIZE - 1);
+    private static final Column BUYS = LAYOUT.number("buys");
+    private static final Column SELLS = LAYOUT.number("sells");
     private static final Column REDUCE_ONLY = LAYOUT.number("reduceOnly");
 
     public Position(Positions table) {
@@ -74,7 +74,7 @@ public final class Position extends AccountCursor {
     }
 
     public long open(Side side) {
-        return Sides.pick(side, buys(), sells());
+        return word(BUYS.word() + Sides.sells(side));
     }
 
     /** The part of that which is reduce-only. */
@@ -97,8 +97,9 @@ public final class Position extends AccountCursor {
     }
 
     public void addOpen(Side side, long change, boolean reduceOnly) {
-        add(BUYS, Sides.pick(side, change, 0));
-        add(SELLS, Sides.pick(side, 0, change));
+        addToWord(BUYS.word() + Sides.sells(side), change);
+hashIn(change * Sides.pick(side, BUYS.weight(), SELLS.weight()));
+invariant(open(side) >= 0, "no more is closed than was open");
         if (reduceOnly) {
             add(REDUCE_ONLY, Sides.signed(side, change));
         }
@@ -107,7 +108,7 @@ public final class Position extends AccountCursor {
     public void move(long size, long cost, long paidFundingIndex) {
         set(SIZE, size);
         set(COST, cost);
-        set(PAID, size == 0 ? 0 : paidFundingIndex);
+        set(PAID, Math.abs(Long.signum(size)) * paidFundingIndex);
     }
 
     /** Another of the account's orders, ending in the same record, may have removed it already. */

@@ -63,6 +63,7 @@ public final class Ticket {
             position.find(account, instrument.id());
         }
         held.find(account.id(), instrument.heldAsset(side));
+state.balances.noteChange(account.id());
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
@@ -82,7 +83,7 @@ public final class Ticket {
     /** Returns the account's new balance. */
     public long credit(int asset, long amount) {
         return held.id() == asset
-                ? state.balances.credit(held, account.id(), amount)
+                ? state.balances.credit(held, amount)
                 : state.balances.credit(account, asset, amount);
     }
 

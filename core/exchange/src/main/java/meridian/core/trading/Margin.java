@@ -160,9 +160,7 @@ public final class Margin {
         long traded = perpetual.up(perpetual.referencePrice(), Math.abs(size - position.size()));
         long exposureBefore = position.exposure();
         long unrealisedBefore = position.unrealised(perpetual);
-        if (size == 0 != (position.size() == 0)) {
-            ticket.account.countPositions(size == 0 ? -1 : 1);
-        }
+        ticket.account.countPositions(Math.abs(Long.signum(size)) - Math.abs(Long.signum(position.size())));
         positions.holders.onMove(ticket.account.id(), perpetual.id(), position.size(), size);
         position.move(size, cost, perpetual.fundingIndex());
         long moreMargin = moreInitial(perpetual, exposureBefore, position.exposure());

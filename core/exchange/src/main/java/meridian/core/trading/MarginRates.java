@@ -21,7 +21,7 @@ final class MarginRates {
     }
 
     static long at(long rateBps, Instrument perpetual, long quantity) {
-        return Arithmetic.ceil(perpetual.up(perpetual.referencePrice(), quantity), rateBps, BPS);
+        return Arithmetic.bpsUp(perpetual.up(perpetual.referencePrice(), quantity), rateBps);
     }
 
     static long initialBps(Instrument perpetual, long exposure) {
@@ -41,6 +41,6 @@ final class MarginRates {
 
     /** The slack lets a healthy account pay for the rounding of the order that closes its position. */
     private static long required(long rateBps, Instrument perpetual, long exposure) {
-        return exposure == 0 ? 0 : at(rateBps, perpetual, exposure) + perpetual.slack();
+        return at(rateBps, perpetual, exposure) + Long.signum(exposure) * perpetual.slack();
     }
 }

@@ -30,8 +30,8 @@ final class Risk {
     private final Storage storage;
     private final Margin margin;
     private final RiskWatch riskWatch;
-    private final AccountSet changed;
-    private final TouchedAccounts touched;
+    
+    
 
     Risk(State state, Margin margin) {
         this.venue = state.venue;
@@ -39,8 +39,8 @@ final class Risk {
         this.storage = state.storage;
         this.margin = margin;
         this.riskWatch = state.riskWatch;
-        this.changed = state.changed;
-        this.touched = state.touched;
+        
+        
     }
 
     /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
@@ -110,8 +110,8 @@ final class Risk {
         if (order.isImposed()) {
             return;
         }
-        changed.add(order.account());
-        touched.add(order.account());
+        
+        
         ticket.held.hold(hold(instrument, side, order.price(), order.reservedMark(), quantity)
                 - hold(instrument, side, order.price(), order.reservedMark(), before));
         if (instrument.isPerpetual()) {

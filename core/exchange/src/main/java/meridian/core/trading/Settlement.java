@@ -106,11 +106,8 @@ final class Settlement {
         return -Sides.signed(side, execution.notional() - opened) - released;
     }
 
-    /** Most fills take all or nothing, and are spared the division. */
+/** A division costs less than a branch that is a coin toss. */
     private static long part(long amount, long quantity, long whole) {
-        if (quantity == 0) {
-            return 0;
-        }
-        return quantity == whole ? amount : Arithmetic.truncate(amount, quantity, whole);
+        return Arithmetic.truncate(amount, quantity, Math.max(1, whole));
     }
 }
