@@ -42,9 +42,7 @@ public abstract class Cursor {
     /** @param width the table's, as a constant that folds into the check */
     protected final void moveTo(int row, int width) {
         locate(row, width);
-        if (width <= Words.PER_LINE || !store.trusting) {
-            check(width);
-        }
+        check(width);
     }
 
     /** Checks only that the table has the row. */
@@ -62,7 +60,7 @@ table.beforeChange(slab, start, row);
 
     /** Checks the seal against the first words of the row, and so takes the others to be 0. */
     protected final void check(int words) {
-        if (!Words.isSealed(slab(), start, row, words)) {
+        if (!store.trusting && !Words.isSealed(slab(), start, row, words)) {
             throw table.damaged(row);
         }
     }

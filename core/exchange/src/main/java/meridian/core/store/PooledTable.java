@@ -38,7 +38,7 @@ touched = sum;
     }
 
     final void release(long[] slab, long start, int row, int words) {
-        Words.clear(slab, start, row, words);
+        Words.clear(slab, start, words);
         freeRows.setInt(free++, row);
     }
 }

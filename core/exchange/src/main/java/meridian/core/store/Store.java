@@ -17,7 +17,7 @@ public final class Store {
     long hash;
 
     /**
-     * While it is set, the wide rows that nearly every request reads are used without a check of their seals. Damage to one can then
+     * While it is set, rows are used without a check of their seals. Damage to one can then
      * change the chain, which is never certified, and is still there for the scrubber, a view or a snapshot to find.
      */
     public boolean trusting;

@@ -37,21 +37,26 @@ final class Words {
         store(slab, start, SEAL, load(slab, start, SEAL) + change * (word * WEIGHT_STEP - 1));
     }
 
-    /** Sums the running sums, as Fletcher's checksum does, which weighs each word by its place with no multiplication. */
     static boolean isSealed(long[] slab, long start, int row, int width) {
+return row + weight(slab, start, width) == load(slab, start, SEAL);
+}
+
+/** Sums the running sums, as Fletcher's checksum does, which weighs each word by its place with no multiplication. */
+    private static long weight(long[] slab, long start, int width) {
         long sum = 0;
         long byPlace = 0;
         for (int word = width - 1; word > SEAL; word--) {
             sum += load(slab, start, word);
             byPlace += sum;
         }
-        return row + byPlace * WEIGHT_STEP - sum == load(slab, start, SEAL);
+        return byPlace * WEIGHT_STEP - sum;
     }
 
-    static void clear(long[] slab, long start, int row, int width) {
-        for (int word = 1; word < width; word++) {
-            store(slab, start, word, 0);
-        }
-        store(slab, start, SEAL, row);
+    /** A damaged row stays visibly damaged. */
+static void clear(long[] slab, long start, int width) {
+        store(slab, start, SEAL, load(slab, start, SEAL) - weight(slab, start, width));
+for (int word = 1; word < width; word++) {
+store(slab, start, word, 0);
+}
     }
 }
