@@ -44,6 +44,13 @@ public final class Instrument extends Cursor {
         multiplier = get(DIVISOR) == 1 ? get(MULTIPLIER) : 0;
     }
 
+    boolean copiesMatch() {
+        return perpetual == (get(KIND) == InstrumentKind.Perpetual.value() ? 1 : 0)
+                && baseAsset == get(BASE_ASSET) && quoteAsset == get(QUOTE_ASSET) && takerFeeBps == get(TAKER_FEE_BPS)
+                && initialMarginBps == get(INITIAL_MARGIN_BPS) && tierQuantity == get(TIER_QUANTITY)
+                && slack == (get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK) && multiplier == (get(DIVISOR) == 1 ? get(MULTIPLIER) : 0);
+    }
+
     public int id() {
         return row();
     }

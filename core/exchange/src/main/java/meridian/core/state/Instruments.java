@@ -152,6 +152,13 @@ public final class Instruments extends DenseTable {
     }
 
     @Override
+    protected void checkCopies(int from, int to) {
+        for (int id = from; id < to; id++) {
+            invariant(byId[id] == null || byId[id].copiesMatch(), "an instrument's terms match its row");
+        }
+    }
+
+    @Override
     protected void derive(int id) {
         Instrument instrument = new Instrument(this, id);
         instrument.setRules(instrument.rules());

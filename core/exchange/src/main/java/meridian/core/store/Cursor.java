@@ -68,7 +68,7 @@ table.beforeChange(slab, start, row);
     /** Checks the row again, for a cursor that has stood on it since an earlier record. */
     protected final void recheck() {
         if (!store.trusting) {
-            table.check(row);
+            table.checkRows(row, row + 1);
         }
     }
 
