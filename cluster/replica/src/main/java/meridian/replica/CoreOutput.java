@@ -65,9 +65,9 @@ public final class CoreOutput implements OutputHandler {
         return transcribedBytes > bytesPerCycle;
     }
 
-    /** An archive may end a chunk at any record, and then asks the core and the stream about it. */
-    boolean needsEachRecordAtOnce() {
-        return archive != null;
+    /** For between cycles. Beyond this much transcript, each record must be published at once. */
+    long bytesThatCanWait() {
+        return archive == null ? Long.MAX_VALUE : archive.bytesBeforeCut();
     }
 
     void endCycle() {

@@ -1,9 +1,9 @@
 package meridian.replica;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import meridian.core.DamagedStateException;
 import meridian.core.UnknownVersionException;
 import meridian.platform.Duty;
@@ -33,7 +33,7 @@ final class CoreThread implements Duty {
 
     private Follower follower; // None while the replica is loading or fenced.
     private RoleLine[] lines = {};
-private final BooleanSupplier looksWait = () -> LookBudget.anyWaits(lines);
+    private final BooleanSupplier looksWait = () -> LookBudget.anyWaits(lines);
     private long nextUpkeepNanos;
     private long idleNanos = STOPPED_NAP_NANOS;
 

@@ -33,7 +33,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
     private static final int RECORDS_PER_STEP = 256;
-private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
+    private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
 
     private final Core core;
     private final Stamp start;
@@ -56,6 +56,7 @@ private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
     private boolean cutShort;
     private long requests;
     private long bytesBeforeCycle;
+    private long bytesThatCanWait;
     private int markerProposer;
 
     private volatile CoreSummary summary;
@@ -122,12 +123,13 @@ private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
     }
 
     /** A cycle goes on for several steps, unless something else waits for the core's thread. */
-int apply(BooleanSupplier othersWait) {
+    int apply(BooleanSupplier othersWait) {
         if (!gate.admits(core.sequence() + 1)) {
             return 0;
         }
         mayCutShort = !foresight.wanted();
         bytesBeforeCycle = core.transcribedBytes();
+        bytesThatCanWait = output.bytesThatCanWait();
         int records = 0;
         try {
             int polled;
@@ -135,7 +137,10 @@ int apply(BooleanSupplier othersWait) {
                 polled = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_STEP);
                 readAhead.flush();
                 records += polled;
-            } while (polled == RECORDS_PER_STEP && records < Publishing.RECORDS_PER_CYCLE && !cutShort && !othersWait.getAsBoolean());
+            } while (polled == RECORDS_PER_STEP
+                    && records < Publishing.RECORDS_PER_CYCLE
+                    && !cutShort
+                    && !othersWait.getAsBoolean());
         } catch (UnknownVersionException | DamagedStateException e) {
             publish(); // For the search for the first wrong number.
             throw e;
@@ -184,7 +189,7 @@ int apply(BooleanSupplier othersWait) {
             }
             publishing.beforeRecord();
             core.decide(sequence, timeNanos, kind, writerId, payload, offset, length);
-            if (output.needsEachRecordAtOnce()) {
+            if (core.transcribedBytes() - bytesBeforeCycle >= bytesThatCanWait) {
                 publishing.finish();
             }
         } catch (UnknownVersionException e) {

@@ -144,18 +144,26 @@ class FrozenStateTest {
         crowd.core.corrupt("order", 1);
 
         try (FrozenState frozen = crowd.core.freeze()) {
-            assertThatThrownBy(() -> frozen.writeSnapshot(OutputStream.nullOutputStream())).isInstanceOf(DamagedStateException.class);
+            assertThatThrownBy(() -> frozen.writeSnapshot(OutputStream.nullOutputStream()))
+                    .isInstanceOf(DamagedStateException.class);
         }
     }
 
     private static IntConsumer largeMarket(Crowd crowd) {
         Random random = new Random(1);
-        int[] sessions = IntStream.rangeClosed(1, 40_000).map(account -> crowd.open(account, 1_000_000)).toArray();
+        int[] sessions = IntStream.rangeClosed(1, 40_000)
+                .map(account -> crowd.open(account, 1_000_000))
+                .toArray();
         IntConsumer trade = orders -> {
             for (int order = 0; order < orders; order++) {
                 boolean buys = random.nextBoolean();
                 int session = sessions[random.nextInt(sessions.length)];
-                crowd.order(session, 1 + random.nextInt(BOOKS), buys ? Side.Buy : Side.Sell, 1 + random.nextInt(3), Crowd.PRICE + (buys ? -1 : 1) * random.nextInt(-2, 8));
+                crowd.order(
+                        session,
+                        1 + random.nextInt(BOOKS),
+                        buys ? Side.Buy : Side.Sell,
+                        1 + random.nextInt(3),
+                        Crowd.PRICE + (buys ? -1 : 1) * random.nextInt(-2, 8));
                 if (random.nextInt(5) == 0) {
                     crowd.send.massCancel(session, 0);
                 }

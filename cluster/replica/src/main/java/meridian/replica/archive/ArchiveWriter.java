@@ -134,6 +134,11 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         }
     }
 
+    /** Another thread may add this much, with 12 bytes counted for each message. The end of a chunk needs the core's. */
+    public int bytesBeforeCut() {
+        return Math.min(marketData.bytesBeforeCut(), privateOutput.bytesBeforeCut());
+    }
+
     /** False while the disk is several batches behind, or has no room. The archive may have no gap, so the core must then pause. */
     public boolean hasRoom() {
         return unwritten.size() < MOST_UNWRITTEN_BATCHES && !room.isLacking();

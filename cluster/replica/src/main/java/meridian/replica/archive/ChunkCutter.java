@@ -48,6 +48,11 @@ final class ChunkCutter {
         filling.add(stream, number, message, offset, length);
     }
 
+    /** How many more bytes it can surely take without ending a chunk. */
+    int bytesBeforeCut() {
+        return wanted.isEmpty() ? batchBytes - filling.bytes() : 0;
+    }
+
     void cut(long throughSequence) {
         endGapsThrough(throughSequence);
         endChunk(throughSequence);

@@ -16,7 +16,7 @@ public final class FrozenState implements AutoCloseable {
 
     /** Throws if a small table is damaged. A large one's rows are checked as they are written. */
     public FrozenState(Store store, SavedColumns saved, long chain) {
-        
+
         this.saved = saved;
         this.hash = store.hash();
         this.chain = chain;
@@ -31,11 +31,11 @@ public final class FrozenState implements AutoCloseable {
     /** Gives the bytes that the core itself would have written at that moment. */
     public void writeSnapshot(OutputStream out) throws IOException {
         try {
-tables.forEach(FrozenTable::copy);
-} catch (OutOfMemoryError e) {
-throw new IOException("there is no memory for a copy of the state: " + e.getMessage(), e);
-}
-Snapshot.write(tables, saved, hash, chain, out);
+            tables.forEach(FrozenTable::copy);
+        } catch (OutOfMemoryError e) {
+            throw new IOException("there is no memory for a copy of the state: " + e.getMessage(), e);
+        }
+        Snapshot.write(tables, saved, hash, chain, out);
     }
 
     @Override

@@ -15,8 +15,8 @@ public final class AccountSet extends SummedSlabs {
 
     public void add(int account) {
         if (!contains(account)) {
-setLong(account / Long.SIZE, getLong(account / Long.SIZE) | 1L << account);
-}
+            setLong(account / Long.SIZE, getLong(account / Long.SIZE) | 1L << account);
+        }
     }
 
     public void remove(int account) {

@@ -39,9 +39,9 @@ public final class Balances extends AccountTable {
     public long credit(Account account, int asset, long amount) {
         asked.find(account.id(), asset).addIfAbsent(account, asset);
         if (asset == Assets.MARGIN_ASSET) {
-noteChange(account.id());
-}
-return credit(asked, amount);
+            noteChange(account.id());
+        }
+        return credit(asked, amount);
     }
 
     long credit(Balance balance, long amount) {
@@ -52,13 +52,13 @@ return credit(asked, amount);
             assets.addOverdrawn(asset, Math.min(0, before) - Math.min(0, after));
         }
         return after;
-}
+    }
 
-/** For any account whose equity or margin may be about to change. */
-void noteChange(int account) {
-changed.add(account);
-touchedAccounts.add(account);
-}
+    /** For any account whose equity or margin may be about to change. */
+    void noteChange(int account) {
+        changed.add(account);
+        touchedAccounts.add(account);
+    }
 
     /** Not yet checked, or {@link #NONE}. */
     int rowOf(int account, int asset) {

@@ -23,7 +23,7 @@ public final class Holders {
     private final Places places;
     private final int[] counts = new int[SIDES];
     private final Largest[] lists = new Largest[SIDES];
-private int listedSides;
+    private int listedSides;
 
     Holders(Positions positions, Places places) {
         this.positions = positions;
@@ -40,7 +40,7 @@ private int listedSides;
         int side = side(instrument, sign);
         if (lists[side] == null || lists[side].length == 0) {
             listedSides += lists[side] == null ? 1 : 0;
-lists[side] = list(instrument, sign);
+            lists[side] = list(instrument, sign);
         }
         Largest list = lists[side];
         list.askedNanos = nowNanos;
@@ -64,15 +64,16 @@ lists[side] = list(instrument, sign);
     }
 
     private void relist(int account, int instrument, long sizeBefore, long size) {
-        if (sizeBefore != 0) { int side = side(instrument, sizeBefore);
-            
+        if (sizeBefore != 0) {
+            int side = side(instrument, sizeBefore);
+
             if (lists[side] != null) {
                 lists[side].remove(rank(account, Math.abs(sizeBefore)));
             }
         }
         if (size != 0) {
             int side = side(instrument, size);
-            
+
             if (lists[side] != null) {
                 lists[side].offer(rank(account, Math.abs(size)));
             }
@@ -83,7 +84,7 @@ lists[side] = list(instrument, sign);
         for (int side = 0; side < SIDES; side++) {
             if (lists[side] != null && nowNanos - lists[side].askedNanos > KEPT_NANOS) {
                 lists[side] = null;
-listedSides--;
+                listedSides--;
             }
         }
     }

@@ -46,9 +46,13 @@ public final class Instrument extends Cursor {
 
     boolean copiesMatch() {
         return perpetual == (get(KIND) == InstrumentKind.Perpetual.value() ? 1 : 0)
-                && baseAsset == get(BASE_ASSET) && quoteAsset == get(QUOTE_ASSET) && takerFeeBps == get(TAKER_FEE_BPS)
-                && initialMarginBps == get(INITIAL_MARGIN_BPS) && tierQuantity == get(TIER_QUANTITY)
-                && slack == (get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK) && multiplier == (get(DIVISOR) == 1 ? get(MULTIPLIER) : 0);
+                && baseAsset == get(BASE_ASSET)
+                && quoteAsset == get(QUOTE_ASSET)
+                && takerFeeBps == get(TAKER_FEE_BPS)
+                && initialMarginBps == get(INITIAL_MARGIN_BPS)
+                && tierQuantity == get(TIER_QUANTITY)
+                && slack == (get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK)
+                && multiplier == (get(DIVISOR) == 1 ? get(MULTIPLIER) : 0);
     }
 
     public int id() {
@@ -218,11 +222,11 @@ public final class Instrument extends Cursor {
     }
 
     /** How far the mark of a perpetual may move against what a resting order has reserved for. */
-public long lapseDistance() {
-return Arithmetic.bps(referencePrice(), maintenanceMarginBps() / 2);
-}
+    public long lapseDistance() {
+        return Arithmetic.bps(referencePrice(), maintenanceMarginBps() / 2);
+    }
 
-public long markPrice() {
+    public long markPrice() {
         return isPerpetual() ? referencePrice() : 0;
     }
 

@@ -1,8 +1,8 @@
 package meridian.core.state;
 
-import meridian.core.store.Chains;
 import static meridian.core.store.Invariant.invariant;
 
+import meridian.core.store.Chains;
 import meridian.core.store.Column;
 import meridian.core.store.KeyedTable;
 import meridian.core.store.Layout;

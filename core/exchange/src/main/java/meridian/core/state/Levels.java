@@ -97,10 +97,10 @@ final class Levels extends KeyedTable {
     }
 
     int peekPrevious(int page) {
-return (int) peek(page, PREVIOUS);
-}
+        return (int) peek(page, PREVIOUS);
+    }
 
-/** The rung itself need not be occupied. */
+    /** The rung itself need not be occupied. */
     int behindRung(long rung) {
         int page = find(pageKey(rung));
         if (page != NONE) {

@@ -2,6 +2,7 @@ package meridian.core.state;
 
 import meridian.core.store.Chains;
 import meridian.core.store.Numbers;
+
 /** The part of a {@link Prefetch} that fetches what orders need in order to rest: the end of a queue, or the place for a new page. */
 final class LevelsPrefetch {
     private final Levels levels;

@@ -39,7 +39,7 @@ final class OwnersPrefetch {
         return sessions.size - 1;
     }
 
-void run() {
+    void run() {
         int count = sessions.size;
         state.sessions.touch(sessions, 0);
         for (int place = 0; place < count; place++) {

@@ -98,8 +98,8 @@ public final class Position extends AccountCursor {
 
     public void addOpen(Side side, long change, boolean reduceOnly) {
         addToWord(BUYS.word() + Sides.sells(side), change);
-hashIn(change * Sides.pick(side, BUYS.weight(), SELLS.weight()));
-invariant(open(side) >= 0, "no more is closed than was open");
+        hashIn(change * Sides.pick(side, BUYS.weight(), SELLS.weight()));
+        invariant(open(side) >= 0, "no more is closed than was open");
         if (reduceOnly) {
             add(REDUCE_ONLY, Sides.signed(side, change));
         }

@@ -2,7 +2,6 @@ package meridian.core.state;
 
 import static meridian.core.store.Table.NONE;
 
-import meridian.core.store.Chains;
 import meridian.core.store.Numbers;
 import meridian.protocol.sbe.Side;
 
@@ -29,7 +28,7 @@ public final class Prefetch {
     private final OwnersPrefetch rings;
     private final HoldingsPrefetch holdings;
     private final SweepPrefetch sweeps;
-private final LevelsPrefetch resting;
+    private final LevelsPrefetch resting;
     private final int capacity;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
@@ -49,8 +48,6 @@ private final LevelsPrefetch resting;
     private final Numbers secondLines;
     private final Numbers touchedLevels;
     private final Numbers pages;
-
-    
 
     public Prefetch(State state, int requests) {
         capacity = ORDERS * requests;
@@ -178,7 +175,7 @@ private final LevelsPrefetch resting;
 
     private void fetchAroundChanged() {
         int joinedRings = rings.size();
-        
+
         sweeps.run(changed, capacity);
         listAroundChanged();
         orders.touch(neighbours, 0);
@@ -186,22 +183,20 @@ private final LevelsPrefetch resting;
         levels.touch(pages, 0);
         levels.touchWords(touchedLevels, Level.WORDS, 0);
         owners.run();
-        
+
         touchRings(joinedRings);
         holdings.run();
         orders.touchFree(resting.size() * 5 / 4 - changed.size);
-resting.run();
+        resting.run();
         changed.clear();
         owners.clear();
     }
 
-
-
     private void listAroundChanged() {
         neighbours.clear();
         secondLines.clear();
-pages.clear();
-touchedLevels.clear();
+        pages.clear();
+        touchedLevels.clear();
         for (int index = 0; index < changed.size; index++) {
             int order = changed.values[index];
             int level = Order.peekLevel(orders, order);
@@ -224,8 +219,6 @@ touchedLevels.clear();
             }
         }
     }
-
-
 
     private void touchRings(int joined) {
         neighbours.clear();

@@ -15,29 +15,30 @@ final class SweepPrefetch {
     /** By side of a book: its sweep, unless that is another side's. */
     private final short[] sweepOfSide = new short[2 * (Instruments.MAX_ID + 1)];
 
-    // For each sweep: its next level, the rungs before which orders have lapsed and after which it stops, and what it still wants.
+    // For each sweep: its next level, the rungs before which orders have lapsed and after which it stops, and what it
+    // still wants.
     private final Numbers sweeps;
     private final long[] liveRungs;
-private final long[] lastRungs;
+    private final long[] lastRungs;
     private final long[] wanted;
 
     // For each queue: its next order, and what is still wanted there.
     private final Numbers queues;
     private final long[] wantedOfQueue;
 
-private final Numbers pages;
-private final Numbers partlyFilled;
+    private final Numbers pages;
+    private final Numbers partlyFilled;
 
     SweepPrefetch(State state, int takers, int makers) {
         orders = state.orders;
         levels = state.levels;
         sweeps = new Numbers(takers);
         liveRungs = new long[takers + 1];
-lastRungs = new long[takers + 1];
+        lastRungs = new long[takers + 1];
         wanted = new long[takers + 1];
         queues = new Numbers(makers);
-pages = new Numbers(takers);
-partlyFilled = new Numbers(makers);
+        pages = new Numbers(takers);
+        partlyFilled = new Numbers(makers);
         wantedOfQueue = new long[makers + 1];
     }
 
@@ -69,9 +70,9 @@ partlyFilled = new Numbers(makers);
             meetOrders(makers);
         }
         orders.touch(partlyFilled, 1);
-partlyFilled.clear();
-sweeps.clear();
-queues.clear();
+        partlyFilled.clear();
+        sweeps.clear();
+        queues.clear();
     }
 
     private void enterLevels() {
@@ -87,10 +88,11 @@ queues.clear();
             int level = sweeps.values[sweep];
             wantedOfQueue[queues.size] = wanted[sweep];
             queues.add(Level.peekFirst(levels, level));
-            long left = wanted[sweep] - noneNegative(levels.rung(level) - liveRungs[sweep]) * Level.peekQuantity(levels, level);
+            long left = wanted[sweep]
+                    - noneNegative(levels.rung(level) - liveRungs[sweep]) * Level.peekQuantity(levels, level);
             int next = levels.peekBehind(level);
             liveRungs[sweeps.size] = liveRungs[sweep];
-lastRungs[sweeps.size] = lastRungs[sweep];
+            lastRungs[sweeps.size] = lastRungs[sweep];
             wanted[sweeps.size] = left;
             sweeps.addIf(noneNegative((left - 1) | (next - 1) | (lastRungs[sweep] - levels.rung(next))), next);
         }
@@ -106,7 +108,7 @@ lastRungs[sweeps.size] = lastRungs[sweep];
             long left = wantedOfQueue[queue] - orders.peek(row, Order.OPEN);
             int next = (int) orders.peek(row, Order.QUEUE.next());
             partlyFilled.addIf(1 - noneNegative(left), row);
-wantedOfQueue[queues.size] = left;
+            wantedOfQueue[queues.size] = left;
             queues.addIf(noneNegative((left - 1) | (next - 1)), next);
         }
     }

@@ -63,7 +63,7 @@ public final class Ticket {
             position.find(account, instrument.id());
         }
         held.find(account.id(), instrument.heldAsset(side));
-state.balances.noteChange(account.id());
+        state.balances.noteChange(account.id());
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
@@ -82,9 +82,7 @@ state.balances.noteChange(account.id());
 
     /** Returns the account's new balance. */
     public long credit(int asset, long amount) {
-        return held.id() == asset
-                ? state.balances.credit(held, amount)
-                : state.balances.credit(account, asset, amount);
+        return held.id() == asset ? state.balances.credit(held, amount) : state.balances.credit(account, asset, amount);
     }
 
     /** Removes an order that has nothing open, and its position if that leaves it flat. */

@@ -14,13 +14,12 @@ public final class Chains {
     /** The word of a row that holds its key's hash in the upper half, and the next row in the lower. */
     static final int LINK = Words.FIRST_FIELD;
 
-    
     private static final int LINE_BITS = 4;
     private static final int LINE_BUCKETS = 1 << LINE_BITS;
 
     private final Table table;
     private final SummedSlabs heads;
-private final int bucketsPerRow;
+    private final int bucketsPerRow;
     private int buckets = LINE_BUCKETS;
     /** The highest power of two that is at most that. */
     private int half = LINE_BUCKETS;
@@ -30,7 +29,7 @@ private final int bucketsPerRow;
     /** The table's layout must be {@link Layout#chained}. */
     public Chains(Table table) {
         this.table = table;
-this.bucketsPerRow = Math.min(table.width, 8);
+        this.bucketsPerRow = Math.min(table.width, 8);
         this.heads = new SummedSlabs(table.store);
     }
 

@@ -54,7 +54,7 @@ public abstract class Cursor {
         this.slab = slab;
         this.start = Rows.start(row, width);
         this.row = row;
-table.beforeChange(slab, start, row);
+        table.beforeChange(slab, start, row);
         keyFactor = Table.keyFactor(Words.load(slab, start, Words.KEY));
     }
 

@@ -29,8 +29,8 @@ public abstract class DenseTable extends Table {
         }
     }
 
-@Override
-protected final RowOrder rowOrder() {
-return Records::key;
-}
+    @Override
+    protected final RowOrder rowOrder() {
+        return Records::key;
+    }
 }

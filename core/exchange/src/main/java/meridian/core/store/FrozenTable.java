@@ -1,6 +1,5 @@
 package meridian.core.store;
 
-import java.util.stream.IntStream;
 import static meridian.core.store.Invariant.invariant;
 
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 
@@ -20,9 +20,9 @@ public final class FrozenTable implements Records, AutoCloseable {
     private static final long START = UnsafeApi.arrayBaseOffset(long[].class);
 
     /** It must cover the venue and the instruments, whose cursors write without moving. */
-private static final int MOST_SLABS_AT_ONCE = 8;
+    private static final int MOST_SLABS_AT_ONCE = 8;
 
-private final String name;
+    private final String name;
     private final Column[] columns;
     private final int width;
     private final int highestRow;
@@ -33,10 +33,10 @@ private final String name;
     private final long[] words;
 
     /** The table's own slabs, until they have been copied. */
-private long[][] originals;
+    private long[][] originals;
 
-private UndoLog undoLog;
-private RankedRows rows;
+    private UndoLog undoLog;
+    private RankedRows rows;
     private int loaded = -1;
 
     /** For the thread that owns the table. */
@@ -49,7 +49,8 @@ private RankedRows rows;
         words = new long[width];
         memory = new ByteBuffer[highestRow * width / Slabs.WORDS + 1];
         slabs = new LongBuffer[memory.length];
-        originals = IntStream.range(0, memory.length).mapToObj(table::slabOrNull).toArray(long[][]::new);
+        originals =
+                IntStream.range(0, memory.length).mapToObj(table::slabOrNull).toArray(long[][]::new);
         if (order != null && memory.length > MOST_SLABS_AT_ONCE) {
             undoLog = table.beginUndoLog();
             return;
@@ -68,10 +69,10 @@ private RankedRows rows;
     }
 
     /** Must come before any reading, and should come soon. */
-public void copy() {
-if (originals == null) {
-return;
-}
+    public void copy() {
+        if (originals == null) {
+            return;
+        }
         for (int index = 0; index < memory.length; index++) {
             long[] slab = originals[index];
             if (slab != null) {
@@ -105,7 +106,9 @@ return;
     private void rank() {
         rows = new RankedRows(highestRow);
         for (int row = 1; row <= highestRow; row++) {
-            long rank = slabs[row * width / Slabs.WORDS] == null || key(row) == 0 ? RowOrder.FOLLOWS_ANOTHER : order.rank(this, row);
+            long rank = slabs[row * width / Slabs.WORDS] == null || key(row) == 0
+                    ? RowOrder.FOLLOWS_ANOTHER
+                    : order.rank(this, row);
             if (rank != RowOrder.FOLLOWS_ANOTHER) {
                 rows.add(rank, row);
             }
@@ -163,9 +166,9 @@ return;
 
     @Override
     public void close() {
-if (undoLog != null) {
-undoLog.close();
-}
+        if (undoLog != null) {
+            undoLog.close();
+        }
         for (ByteBuffer slab : memory) {
             BufferUtil.free(slab);
         }

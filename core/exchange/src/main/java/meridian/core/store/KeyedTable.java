@@ -7,7 +7,7 @@ import java.util.function.IntConsumer;
 public abstract class KeyedTable extends PooledTable {
     private static final int TRUSTED_STEPS = 4;
 
-private final Chains chains = new Chains(this);
+    private final Chains chains = new Chains(this);
 
     protected KeyedTable(Store store, Layout layout) {
         super(store, layout);

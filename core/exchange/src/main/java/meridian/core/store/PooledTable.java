@@ -17,9 +17,9 @@ public abstract class PooledTable extends Table {
             sum += getLong(freeRows.getInt(place) * width);
         }
         for (int fresh = 1; fresh <= rows - free; fresh++) {
-sum += getLong((highestRow() + fresh) * width);
-}
-touched = sum;
+            sum += getLong((highestRow() + fresh) * width);
+        }
+        touched = sum;
     }
 
     protected final int take(long key) {

@@ -10,7 +10,7 @@ abstract class Rows extends Slabs {
     final int width;
 
     private int highestRow;
-private UndoLog undoLog;
+    private UndoLog undoLog;
 
     Rows(Store store, int width) {
         super(store);

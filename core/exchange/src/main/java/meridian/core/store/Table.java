@@ -119,14 +119,14 @@ public abstract class Table extends Rows implements Records {
         int first = firstDamaged(from, to);
         if (first < to) {
             throw damaged(first);
-}
-checkCopies(from, to);
+        }
+        checkCopies(from, to);
     }
 
     /** For a table that keeps copies of some fields of these rows elsewhere. */
-protected void checkCopies(int from, int to) {}
+    protected void checkCopies(int from, int to) {}
 
-/** For a row that nearly every order reads: see {@link Store#trusting}. */
+    /** For a row that nearly every order reads: see {@link Store#trusting}. */
     public final int checkUnlessTrusting(int row) {
         return store.trusting ? row : check(row);
     }

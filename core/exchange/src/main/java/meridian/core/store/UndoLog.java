@@ -1,11 +1,11 @@
 package meridian.core.store;
 
-import java.util.BitSet;
-import org.agrona.BufferUtil;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.BufferUtil;
 
 /** Each row as it was when a table was frozen, for the rows that the core has used since. It ends once the table has been copied. */
 final class UndoLog {

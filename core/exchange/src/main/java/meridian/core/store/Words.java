@@ -38,10 +38,10 @@ final class Words {
     }
 
     static boolean isSealed(long[] slab, long start, int row, int width) {
-return row + weight(slab, start, width) == load(slab, start, SEAL);
-}
+        return row + weight(slab, start, width) == load(slab, start, SEAL);
+    }
 
-/** Sums the running sums, as Fletcher's checksum does, which weighs each word by its place with no multiplication. */
+    /** Sums the running sums, as Fletcher's checksum does, which weighs each word by its place with no multiplication. */
     private static long weight(long[] slab, long start, int width) {
         long sum = 0;
         long byPlace = 0;
@@ -53,10 +53,10 @@ return row + weight(slab, start, width) == load(slab, start, SEAL);
     }
 
     /** A damaged row stays visibly damaged. */
-static void clear(long[] slab, long start, int width) {
+    static void clear(long[] slab, long start, int width) {
         store(slab, start, SEAL, load(slab, start, SEAL) - weight(slab, start, width));
-for (int word = 1; word < width; word++) {
-store(slab, start, word, 0);
-}
+        for (int word = 1; word < width; word++) {
+            store(slab, start, word, 0);
+        }
     }
 }

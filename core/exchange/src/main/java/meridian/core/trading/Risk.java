@@ -3,7 +3,6 @@ package meridian.core.trading;
 import static meridian.core.state.Arithmetic.bps;
 
 import meridian.core.state.Account;
-import meridian.core.state.AccountSet;
 import meridian.core.state.Assets;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
@@ -14,7 +13,6 @@ import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Ticket;
-import meridian.core.state.TouchedAccounts;
 import meridian.core.state.Venue;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
@@ -30,8 +28,6 @@ final class Risk {
     private final Storage storage;
     private final Margin margin;
     private final RiskWatch riskWatch;
-    
-    
 
     Risk(State state, Margin margin) {
         this.venue = state.venue;
@@ -39,8 +35,6 @@ final class Risk {
         this.storage = state.storage;
         this.margin = margin;
         this.riskWatch = state.riskWatch;
-        
-        
     }
 
     /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
@@ -88,8 +82,6 @@ final class Risk {
                 && Sides.signed(order.side(), order.reservedMark() - mark) > instrument.lapseDistance();
     }
 
-
-
     /** Opens an order that has its price and nothing open, at the present mark. */
     void reserve(Ticket ticket, long quantity) {
         Order order = ticket.order;
@@ -110,8 +102,7 @@ final class Risk {
         if (order.isImposed()) {
             return;
         }
-        
-        
+
         ticket.held.hold(hold(instrument, side, order.price(), order.reservedMark(), quantity)
                 - hold(instrument, side, order.price(), order.reservedMark(), before));
         if (instrument.isPerpetual()) {

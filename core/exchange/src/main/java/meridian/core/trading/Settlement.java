@@ -106,7 +106,7 @@ final class Settlement {
         return -Sides.signed(side, execution.notional() - opened) - released;
     }
 
-/** A division costs less than a branch that is a coin toss. */
+    /** A division costs less than a branch that is a coin toss. */
     private static long part(long amount, long quantity, long whole) {
         return Arithmetic.truncate(amount, quantity, Math.max(1, whole));
     }
