@@ -38,7 +38,7 @@ public final class ReadAhead implements RecordHandler {
 
     ReadAhead(State state, RecordHandler next) {
         this.next = next;
-        this.prefetch = new Prefetch(state, RECORDS);
+        this.prefetch = state.prefetch;
     }
 
     @Override

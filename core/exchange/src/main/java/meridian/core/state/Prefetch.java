@@ -14,8 +14,8 @@ import meridian.protocol.sbe.Side;
  * in a tight loop. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
-    /** As many requests as leave room for the orders of a long sweep. */
-    public static final int FOR_A_SWEEP = 128;
+    /** The most that may be expected at once. It leaves room for the orders of the longest sweep. */
+private static final int REQUESTS = 256;
 
     /** The most open orders that are fetched, for each request on average. */
     private static final int ORDERS = 4;
@@ -49,28 +49,29 @@ public final class Prefetch {
     private final Numbers touchedLevels;
     private final Numbers pages;
 
-    public Prefetch(State state, int requests) {
-        capacity = ORDERS * requests;
+    Prefetch(State state) {
+
+        capacity = ORDERS * REQUESTS;
         instruments = state.instruments;
         accounts = state.accounts;
         orders = state.orders;
         levels = state.levels;
         owners = new OwnersPrefetch(state, capacity);
-        rings = new OwnersPrefetch(state, requests + capacity);
-        holdings = new HoldingsPrefetch(state, requests + capacity);
-        sweeps = new SweepPrefetch(state, requests, capacity);
-        prices = new long[requests];
-        quantities = new long[requests];
-        sells = new int[requests];
-        placing = new Numbers(requests);
-        changing = new Numbers(requests);
+        rings = new OwnersPrefetch(state, REQUESTS + capacity);
+        holdings = new HoldingsPrefetch(state, REQUESTS + capacity);
+        sweeps = new SweepPrefetch(state, REQUESTS, capacity);
+        prices = new long[REQUESTS];
+        quantities = new long[REQUESTS];
+        sells = new int[REQUESTS];
+        placing = new Numbers(REQUESTS);
+        changing = new Numbers(REQUESTS);
         changed = new Numbers(capacity);
         books = new Numbers(capacity);
-        neighbours = new Numbers(2 * capacity + requests);
+        neighbours = new Numbers(2 * capacity + REQUESTS);
         secondLines = new Numbers(capacity);
-        touchedLevels = new Numbers(requests + capacity);
-        pages = new Numbers(requests + capacity);
-        resting = new LevelsPrefetch(state, requests);
+        touchedLevels = new Numbers(REQUESTS + capacity);
+        pages = new Numbers(REQUESTS + capacity);
+        resting = new LevelsPrefetch(state, REQUESTS);
     }
 
     public void expectOrder(int session, long orderRef, int instrument, Side side, long price, long quantity) {

@@ -28,7 +28,7 @@ public final class Selection {
     public Selection(State state) {
         table = state.orders;
         order = new Order(table);
-        prefetch = new Prefetch(state, GROUP);
+        prefetch = state.prefetch;
     }
 
     /** Starts a selection that keeps only the wanted orders of those offered. */

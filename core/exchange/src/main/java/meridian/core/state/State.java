@@ -48,7 +48,9 @@ public final class State {
     public final Books books = new Books(this);
     public final OpenOrders openOrders = new OpenOrders(store, accounts, orders);
 
-    /** Accounts and positions looked at to work out a margin or the cover. It is a measure of work, and no part of the state. */
+    public final Prefetch prefetch = new Prefetch(this);
+
+/** Accounts and positions looked at to work out a margin or the cover. It is a measure of work, and no part of the state. */
     public long visits;
 
     public State() {

@@ -72,7 +72,7 @@ public final class Liquidations {
         this.account = new Account(state.accounts);
         this.position = new Position(state.positions);
         this.closeout = new Closeout(state);
-        this.prefetch = new Prefetch(state, Prefetch.FOR_A_SWEEP);
+        this.prefetch = state.prefetch;
     }
 
     public void onLiquidate(LiquidateDecoder proposal) {

@@ -45,7 +45,7 @@ final class MarkPrices {
         this.drift = state.drift;
         this.cancels = cancels;
         this.order = new Order(state.orders);
-        this.prefetch = new Prefetch(state, Prefetch.FOR_A_SWEEP);
+        this.prefetch = state.prefetch;
     }
 
     void onNewIndex(Instrument perpetual, long elapsedMillis) {

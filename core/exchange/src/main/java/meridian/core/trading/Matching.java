@@ -1,5 +1,6 @@
 package meridian.core.trading;
 
+import meridian.core.state.Prefetch;
 import java.util.function.LongUnaryOperator;
 import meridian.core.state.Books;
 import meridian.core.state.Execution;
@@ -30,7 +31,10 @@ final class Matching {
     /** Well over what those meetings take, so that one session's sweeps cannot fill the venue even if it has no rate limit. */
     private static final long LEAST_NANOS_PER_UNIT = 80_000;
 
-    private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
+    /** A sweep that gets this far may have outrun what was read ahead for its request. */
+private static final int MEETINGS_OF_A_LONG_SWEEP = 48;
+
+private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
 
     private final Venue venue;
     private final OpenOrders openOrders;
@@ -41,6 +45,7 @@ final class Matching {
     private final Feed feed;
     private final Execution execution;
     private final Ticket resting;
+private final Prefetch prefetch;
 
     /** Of the last sweep. */
     private int meetings;
@@ -55,6 +60,7 @@ final class Matching {
         this.feed = feed;
         this.execution = new Execution(state.venue);
         this.resting = new Ticket(state);
+this.prefetch = state.prefetch;
     }
 
     static boolean mayRest(TimeInForce timeInForce) {
@@ -113,7 +119,9 @@ final class Matching {
             if (takes(incoming, wanted) == 0) {
                 break;
             }
-            meetings++;
+            if (++meetings == MEETINGS_OF_A_LONG_SWEEP && !incoming.order.isImposed()) {
+prefetch.beforeSweep(instrument, resting.order.side(), limit, incoming.order.open());
+}
             if (Risk.hasLapsed(instrument, resting.order)) {
                 cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
             } else if (resting.order.account() != incoming.order.account()) {
