@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * It is optional and changes no result. Call {@link #flush} when there are no more records to hand.
  */
 public final class ReadAhead implements RecordHandler {
-    private static final int RECORDS = 128;
+    private static final int RECORDS = 64;
     private static final int SLOT_BYTES = Request.MAX_LENGTH;
 
     private final RecordHandler next;

@@ -15,7 +15,7 @@ import meridian.protocol.sbe.Side;
  */
 public final class Prefetch {
     /** The most that may be expected at once. It leaves room for the orders of the longest sweep. */
-private static final int REQUESTS = 256;
+    private static final int REQUESTS = 256;
 
     /** The most open orders that are fetched, for each request on average. */
     private static final int ORDERS = 4;

@@ -50,7 +50,7 @@ public final class State {
 
     public final Prefetch prefetch = new Prefetch(this);
 
-/** Accounts and positions looked at to work out a margin or the cover. It is a measure of work, and no part of the state. */
+    /** Accounts and positions looked at to work out a margin or the cover. It is a measure of work, and no part of the state. */
     public long visits;
 
     public State() {

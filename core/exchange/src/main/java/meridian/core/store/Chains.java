@@ -14,12 +14,13 @@ public final class Chains {
     /** The word of a row that holds its key's hash in the upper half, and the next row in the lower. */
     static final int LINK = Words.FIRST_FIELD;
 
+    private static final int BUCKETS_PER_ROW = 4;
     private static final int LINE_BITS = 4;
     private static final int LINE_BUCKETS = 1 << LINE_BITS;
 
     private final Table table;
     private final SummedSlabs heads;
-    private final int bucketsPerRow;
+
     private int buckets = LINE_BUCKETS;
     /** The highest power of two that is at most that. */
     private int half = LINE_BUCKETS;
@@ -29,7 +30,7 @@ public final class Chains {
     /** The table's layout must be {@link Layout#chained}. */
     public Chains(Table table) {
         this.table = table;
-        this.bucketsPerRow = Math.min(table.width, 8);
+
         this.heads = new SummedSlabs(table.store);
     }
 
@@ -53,7 +54,7 @@ public final class Chains {
     public void add(int row, int hash) {
         push(row, hash);
         rows++;
-        while (buckets < bucketsPerRow * rows) {
+        while (buckets < BUCKETS_PER_ROW * rows) {
             split();
         }
     }

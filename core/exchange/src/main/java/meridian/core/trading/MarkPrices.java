@@ -85,8 +85,8 @@ final class MarkPrices {
             prefetch.beforeSweep(perpetual, side, lapsing, Long.MAX_VALUE);
         }
         if (books.crosses(perpetual, Sides.opposite(side), index)) {
-            long quantity = perpetual.priceOf(missing, index) + 1; // A price and a quantity are alike factors.
-            prefetch.beforeWalk(perpetual, side, index, quantity);
+            long lots = missing / perpetual.up(index, perpetual.lotSize()) + 1;
+            prefetch.beforeWalk(perpetual, side, index, lots * perpetual.lotSize());
         }
         int row = books.first(perpetual, side);
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {

@@ -1,12 +1,12 @@
 package meridian.core.trading;
 
-import meridian.core.state.Prefetch;
 import java.util.function.LongUnaryOperator;
 import meridian.core.state.Books;
 import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
+import meridian.core.state.Prefetch;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.SweepQuotas;
@@ -32,9 +32,9 @@ final class Matching {
     private static final long LEAST_NANOS_PER_UNIT = 80_000;
 
     /** A sweep that gets this far may have outrun what was read ahead for its request. */
-private static final int MEETINGS_OF_A_LONG_SWEEP = 48;
+    private static final int MEETINGS_OF_A_LONG_SWEEP = 48;
 
-private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
+    private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
 
     private final Venue venue;
     private final OpenOrders openOrders;
@@ -45,7 +45,7 @@ private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
     private final Feed feed;
     private final Execution execution;
     private final Ticket resting;
-private final Prefetch prefetch;
+    private final Prefetch prefetch;
 
     /** Of the last sweep. */
     private int meetings;
@@ -60,7 +60,7 @@ private final Prefetch prefetch;
         this.feed = feed;
         this.execution = new Execution(state.venue);
         this.resting = new Ticket(state);
-this.prefetch = state.prefetch;
+        this.prefetch = state.prefetch;
     }
 
     static boolean mayRest(TimeInForce timeInForce) {
@@ -120,8 +120,8 @@ this.prefetch = state.prefetch;
                 break;
             }
             if (++meetings == MEETINGS_OF_A_LONG_SWEEP && !incoming.order.isImposed()) {
-prefetch.beforeSweep(instrument, resting.order.side(), limit, incoming.order.open());
-}
+                prefetch.beforeSweep(instrument, resting.order.side(), limit, incoming.order.open());
+            }
             if (Risk.hasLapsed(instrument, resting.order)) {
                 cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
             } else if (resting.order.account() != incoming.order.account()) {
