@@ -108,7 +108,7 @@
     <field name="timelineStartedNanos" id="6" type="int64"/>
   </sbe:message>
   <sbe:message name="Pong" id="35">
-    <field name="riskIsBehind" id="1" type="uint8"/>
+    <field name="appliedByRisk" id="1" type="int64"/>
     <field name="disksAreFull" id="2" type="uint8"/>
     <field name="haltedAt" id="3" type="int64" description="The poisoned record at which trading is halted, or 0"/>
   </sbe:message>

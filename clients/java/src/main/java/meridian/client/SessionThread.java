@@ -178,7 +178,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
             return unanswered.size() < PRICE_BACKLOG
                     || call.madeNanos() - unanswered.element().madeNanos() < PRICE_BACKLOG_NANOS;
         }
-        return !Envelope.isSheddable(call.request(), 0, call.length()) || session.hasRoomForOrders();
+        return session.hasRoomFor(call.request(), 0, call.length());
     }
 
     private void abandon(Queue<Call> calls) {

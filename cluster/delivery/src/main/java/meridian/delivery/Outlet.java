@@ -83,7 +83,7 @@ final class Outlet {
         switch (frame.template()) {
             case PingDecoder.TEMPLATE_ID -> {
                 reply.begin(pong)
-                        .riskIsBehind((short) (outlets.riskIsBehind() ? 1 : 0))
+                        .appliedByRisk(outlets.appliedByRisk())
                         .disksAreFull((short) (outlets.disksAreFull() ? 1 : 0))
                         .haltedAt(outlets.haltedAt());
                 reply.send(link);

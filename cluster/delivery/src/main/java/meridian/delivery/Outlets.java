@@ -43,7 +43,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     private Admission admission = (link, audience, startSecret) -> true;
     private LongConsumer firstInCycle = nowNanos -> {};
-    private BooleanSupplier riskIsBehind = () -> false;
+    private LongSupplier appliedByRisk = () -> 0;
     private BooleanSupplier disksAreFull = () -> false;
     private LongFunction<Timeline> timelines = sequence -> Timeline.NONE;
     private LongSupplier haltedAt = () -> 0;
@@ -69,8 +69,8 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     }
 
     /** For a role whose front ends admit orders. They are told in the answers to their pings. */
-    public void tellWhetherRiskIsBehind(BooleanSupplier isBehind) {
-        riskIsBehind = isBehind;
+    public void tellWhatRiskHasApplied(LongSupplier sequence) {
+        appliedByRisk = sequence;
     }
 
     /** Likewise. */
@@ -206,8 +206,8 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         return venueNanos.getAsLong();
     }
 
-    boolean riskIsBehind() {
-        return riskIsBehind.getAsBoolean();
+    long appliedByRisk() {
+        return appliedByRisk.getAsLong();
     }
 
     boolean disksAreFull() {

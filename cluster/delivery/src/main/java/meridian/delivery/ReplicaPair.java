@@ -176,9 +176,9 @@ public final class ReplicaPair {
         return nowNanos - advancedNanos;
     }
 
-    /** As the replica that has got further last said. */
-    public boolean riskIsBehind() {
-        return foremost().saysThatRiskIsBehind();
+    /** The newest record that a risk replica has applied, as the replica that has got further last said. */
+    public long appliedByRisk() {
+        return foremost().appliedByRisk();
     }
 
     /** Whether the venue has halted for want of disk, by the word of the replica that is furthest ahead. */

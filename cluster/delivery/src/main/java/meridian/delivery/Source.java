@@ -47,7 +47,7 @@ final class Source implements LinkHandler {
     private long pingedNanos;
     private boolean awaitsPong;
     private long roundTripNanos;
-    private boolean riskIsBehind;
+    private long appliedByRisk;
     private boolean disksAreFull;
     private long haltedAt;
 
@@ -92,7 +92,7 @@ final class Source implements LinkHandler {
             awaitsPong = false;
             roundTripNanos = heardNanos - pingedNanos;
             incoming.as(pong);
-            riskIsBehind = pong.riskIsBehind() != 0;
+            appliedByRisk = pong.appliedByRisk();
             disksAreFull = pong.disksAreFull() != 0;
             haltedAt = pong.haltedAt();
             return;
@@ -184,8 +184,8 @@ final class Source implements LinkHandler {
         return nowNanos - heardNanos;
     }
 
-    boolean saysThatRiskIsBehind() {
-        return isServing() && riskIsBehind;
+    long appliedByRisk() {
+        return appliedByRisk;
     }
 
     long haltedAt() {

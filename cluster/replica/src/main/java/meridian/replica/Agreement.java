@@ -35,8 +35,8 @@ final class Agreement {
     private final Attester toGateways;
     private final boolean matches;
     private final IntHashSet riskReplicas = new IntHashSet();
-    private final RiskLag riskLag = new RiskLag();
     private final StreamTail.AttestationHandler hear = this::onAttestation;
+    private long heardFromRisk;
     private long polledNanos;
     private long wokeNanos;
 
@@ -88,7 +88,9 @@ final class Agreement {
         standing.onCertified(certifier.certified(), progress.current(nowNanos) && !follower.isLentOut());
         echo.update(nowNanos, follower.announcement());
         standing.onEcho(echo.isLate(nowNanos), echo.bearing());
-        standing.setRiskBehind(riskLag.isTooLong(nowNanos, certifier.certified()));
+        // Nothing vouches for a higher number, so none is remembered.
+        standing.onRiskProgress(Math.min(heardFromRisk, certifier.certified()));
+        heardFromRisk = 0;
         if (news) {
             for (RoleLine line : lines) {
                 line.onCertified();
@@ -100,7 +102,7 @@ final class Agreement {
     void onAttestation(int nodeId, long sequence, long chain) {
         certifier.onAttestation(nodeId, sequence, chain);
         if (riskReplicas.contains(nodeId)) {
-            riskLag.onProgress(sequence);
+            heardFromRisk = Math.max(heardFromRisk, sequence);
         }
     }
 

@@ -54,9 +54,9 @@ public interface ReplicaContext {
         return 0;
     }
 
-    /** See {@link RiskLag}. */
-    default boolean riskIsBehind() {
-        return false;
+    /** The newest record that any risk replica has said that it has applied. */
+    default long appliedByRisk() {
+        return 0;
     }
 
     /** Whether the venue has halted for want of disk, as of a moment ago. */

@@ -2,6 +2,9 @@ package meridian.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
@@ -73,6 +76,19 @@ public final class Envelope {
     /** Whether a front end may sequence a {@code Shed} in place of this request. A cancel is never shed. */
     public static boolean isSheddable(DirectBuffer request, int offset, int length) {
         return takesDeadline(request, offset, length);
+    }
+
+    public static boolean isCancel(DirectBuffer request, int offset) {
+        int templateId = templateId(request, offset);
+        return templateId == CancelOrderDecoder.TEMPLATE_ID || templateId == MassCancelDecoder.TEMPLATE_ID;
+    }
+
+    /** Whether it is a reduce-only order. Only the core knows whether it does reduce anything. */
+    public static boolean isClose(DirectBuffer request, int offset, int length) {
+        int flag = HEADER_BYTES + NewOrderDecoder.reduceOnlyEncodingOffset();
+        return templateId(request, offset) == NewOrderDecoder.TEMPLATE_ID
+                && length > flag
+                && request.getByte(offset + flag) == Flag.Yes.value();
     }
 
     /** Writes what has the sequence reject this ID as {@code Overloaded}, and returns its length. */

@@ -119,7 +119,7 @@ final class ResponseRouter implements Role {
             } else {
                 frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answer);
                 frontEnds.outlets().admitOnly(new Greetings(replica.node()));
-                frontEnds.outlets().tellWhetherRiskIsBehind(replica::riskIsBehind);
+                frontEnds.outlets().tellWhatRiskHasApplied(replica::appliedByRisk);
                 frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);
                 frontEnds.keepReplaysTo(this::holds);
             }

@@ -80,20 +80,20 @@ class PlantedBugsTest {
         CANCELS_SHED(
                 "frontend/orders",
                 "frontend/orders/RequestFlow",
-                "late && isOrder && !expired",
-                "late && !expired",
+                "isOrder && !expired &&",
+                "!expired &&",
                 "next request"),
         SHED_TOO_SOON(
                 "frontend/orders",
-                "frontend/orders/Patience",
-                "boolean hurried = !quietSession &&",
-                "boolean hurried = true ||",
+                "frontend/orders/Admission",
+                "(nowNanos - readNanos >= SHED_NANOS || ignoresWarning) && unanswered > size",
+                "nowNanos - readNanos >= SHED_NANOS / 10",
                 "reason=Overloaded"),
         REQUEST_PASSES_ITS_BACKLOG(
                 "frontend/orders",
                 "frontend/orders/RequestFlow",
                 "waiting == 0 && mayGoAtOnce",
-                "intake.turns().credits(Lane.ORDINARY).areLeft()",
+                "intake.admission().mayGoAtOnce(1) || mayGoAtOnce",
                 "sent after"),
         CONFLATION_KEEPS_EMPTY_LEVELS(
                 "frontend/feeds", "frontend/feeds/PriceLevels", "remove(index);", "", "Conflated view"),
@@ -118,8 +118,8 @@ class PlantedBugsTest {
         IN_FLIGHT_LEAKS(
                 "frontend/orders",
                 "frontend/orders/RequestFlow",
-                "while (inFlight > 0)",
-                "while (inFlight < 0)",
+                "release(inFlight);",
+                "",
                 "requests_in_flight");
 
         private final Path source;

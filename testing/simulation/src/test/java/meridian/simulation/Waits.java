@@ -16,10 +16,6 @@ import meridian.simulator.Trace;
 final class Waits {
     private static final long LONGEST_MILLIS = 2_000;
     private static final long SHED_AFTER_MILLIS = 500;
-    /** An overload starts when some request has waited half a second, and lasts while they keep waiting this long. */
-    private static final long SHED_IN_OVERLOAD_AFTER_MILLIS = 100;
-
-    private static final long OVERLOAD_ENDS_MILLIS = 500;
 
     private record Request(int sessionId, long clientOrderId) {}
 
@@ -48,7 +44,6 @@ final class Waits {
     void onLogin(int sessionId, InetSocketAddress address) {
         FrontEnd frontEnd = frontEnds.computeIfAbsent(address, absent -> new FrontEnd());
         homes.put(sessionId, frontEnd);
-        frontEnd.review();
         unanswered.forEach((request, made) -> {
             if (request.sessionId() == sessionId) {
                 frontEnd.waiting.putIfAbsent(request, clock.nanoTime());
@@ -59,7 +54,6 @@ final class Waits {
     void onRequest(int sessionId, long clientOrderId) {
         Request request = new Request(sessionId, clientOrderId);
         unanswered.put(request, new Made(clock.nanoTime(), prompt && sessionId != Listings.OPERATOR));
-        homes.get(sessionId).review();
         homes.get(sessionId).waiting.put(request, clock.nanoTime());
     }
 
@@ -71,10 +65,9 @@ final class Waits {
         }
         boolean mayBeShed = false;
         for (FrontEnd frontEnd : frontEnds.values()) {
-            frontEnd.review();
             Long sentNanos = frontEnd.waiting.remove(request);
             mayBeShed |=
-                    sentNanos != null && frontEnd.overloaded && millisSince(sentNanos) >= SHED_IN_OVERLOAD_AFTER_MILLIS;
+                    sentNanos != null && millisSince(sentNanos) >= SHED_AFTER_MILLIS;
         }
         long waitMillis = millisSince(made.nanos());
         Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + response;
@@ -92,16 +85,5 @@ final class Waits {
     /** Only a wait at this front end lets it shed, and only from when the request was sent here. */
     private final class FrontEnd {
         private final Map<Request, Long> waiting = new LinkedHashMap<>();
-        private boolean overloaded;
-        private long slowNanos;
-
-        void review() {
-            long longestMillis = waiting.isEmpty()
-                    ? 0
-                    : millisSince(waiting.values().iterator().next());
-            slowNanos = longestMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS ? clock.nanoTime() : slowNanos;
-            overloaded |= longestMillis >= SHED_AFTER_MILLIS;
-            overloaded &= millisSince(slowNanos) <= OVERLOAD_ENDS_MILLIS;
-        }
     }
 }

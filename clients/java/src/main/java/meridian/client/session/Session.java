@@ -106,7 +106,7 @@ public final class Session implements Duty {
 
     /**
      * While this is false, a new order or a replace must be refused instead of sent. That is safe, since it has no ID yet. A session that
-     * sends it all the same may wait longer than 2 s. Cancels are always sent.
+     * sends it all the same may wait longer than 2 s. Cancels are always sent, and closes have {@link #hasRoomForCloses room of their own}.
      */
     public boolean hasRoomForOrders() {
         if (unanswered.size() == 0 || paused) {
@@ -114,6 +114,18 @@ public final class Session implements Duty {
         }
         long nowNanos = clock.nanoTime();
         return !window.isFull(unanswered.oldest().madeNanos, excusedNanos(nowNanos), nowNanos);
+    }
+
+    /** The same for a reduce-only order, of which a few always have room. */
+    public boolean hasRoomForCloses() {
+        return unanswered.closes() < OrderEntry.CLOSES_IN_WINDOW || hasRoomForOrders();
+    }
+
+    /** Whichever of the two applies to this request. Anything but an order always has room. */
+    public boolean hasRoomFor(DirectBuffer request, int offset, int length) {
+        return Envelope.isClose(request, offset, length)
+                ? hasRoomForCloses()
+                : !Envelope.isSheddable(request, offset, length) || hasRoomForOrders();
     }
 
     /** How much of the time since the last cycle was this thread's own stall, and so says nothing about the venue. */

@@ -11,9 +11,14 @@ final class Unanswered {
     private Request newest;
     private Request firstInBacklog;
     private int size;
+    private int closes;
 
     int size() {
         return size;
+    }
+
+    int closes() {
+        return closes;
     }
 
     int backlog() {
@@ -33,6 +38,7 @@ final class Unanswered {
             newest.next = request;
         }
         newest = request;
+        closes += request.isClose ? 1 : 0;
         if (size == WINDOW) {
             firstInBacklog = request;
         }
@@ -42,6 +48,7 @@ final class Unanswered {
     /** Returns the request that takes its room in the window, or null. */
     Request removeOldest() {
         size--;
+        closes -= oldest.isClose ? 1 : 0;
         oldest = oldest.next;
         Request admitted = firstInBacklog;
         if (admitted != null) {

@@ -33,13 +33,14 @@ public final class Waste {
     private static final int TRADERS_REQUEST_BYTES = UNIT_BYTES;
     private static final int OPERATORS_REQUEST_BYTES = 3 * UNIT_BYTES;
 
-    /** The sequence charges nothing for the first three. The others are not requests at all, and a session may have no rate limit. */
+    /** The sequence charges nothing for the first three. The next two are not requests at all, and a session may have no rate limit. The last has claimed the privileges of a close. */
     private static final Set<RejectReason> REFUSALS = EnumSet.of(
             RejectReason.SessionDisabled,
             RejectReason.LoginEnded,
             RejectReason.AccountBlocked,
             RejectReason.Malformed,
-            RejectReason.UnknownRequest);
+            RejectReason.UnknownRequest,
+ RejectReason.WouldNotReduce);
 
     private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 

@@ -203,8 +203,8 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
-    public boolean riskIsBehind() {
-        return standing.riskIsBehind();
+    public long appliedByRisk() {
+        return standing.appliedByRisk();
     }
 
     @Override

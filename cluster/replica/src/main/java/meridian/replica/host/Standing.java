@@ -17,7 +17,7 @@ public final class Standing {
     private volatile boolean current;
     private volatile boolean seesLate;
     private volatile Bearing bearing = Bearing.NONE;
-    private volatile boolean riskBehind;
+    private volatile long appliedByRisk;
     private volatile List<Timeline> timelines = List.of();
     private volatile boolean disksFull;
     private volatile long haltedAt;
@@ -53,8 +53,8 @@ public final class Standing {
     }
 
     /** For the replica's thread. */
-    public void setRiskBehind(boolean isBehind) {
-        riskBehind = isBehind;
+    public void onRiskProgress(long sequence) {
+        appliedByRisk = Math.max(appliedByRisk, sequence);
     }
 
     /** For any thread that finds that this core cannot go on. */
@@ -119,8 +119,8 @@ public final class Standing {
         return disksFull;
     }
 
-    boolean riskIsBehind() {
-        return riskBehind;
+    long appliedByRisk() {
+        return appliedByRisk;
     }
 
     public void setHaltedAt(long sequence) {

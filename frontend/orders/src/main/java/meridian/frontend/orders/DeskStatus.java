@@ -21,6 +21,7 @@ final class DeskStatus {
     private volatile boolean riskIsBehind;
     private volatile long freePlaces;
     private volatile long shed;
+    private volatile long warnings;
     private volatile long requests;
     private volatile String notReady = "not listening yet";
 
@@ -33,16 +34,17 @@ final class DeskStatus {
         admin.gauge("sessions_held", "Sessions whose requests wait for a turn", sum(desks, desk -> desk.held));
         admin.gauge(
                 "credits",
-                "How many requests may be in flight, besides late ones and those of quiet sessions",
+                "How many requests may be in flight",
                 sum(desks, desk -> desk.credits));
         admin.gauge(
                 "risk_behind",
-                "1 while fewer orders are admitted, so that the risk replicas can catch up",
+                "1 while the risk replicas are so far behind that they limit how many orders are admitted",
                 () -> desks.stream().anyMatch(desk -> desk.riskIsBehind) ? 1 : 0);
         admin.counter(
                 "orders_shed",
                 "Orders that waited too long for a turn, and were rejected",
                 sum(desks, desk -> desk.shed));
+        admin.counter("overload_warnings", "Notices that told a session to send less", sum(desks, desk -> desk.warnings));
         admin.counter("requests", "Requests offered to the sequence", sum(desks, desk -> desk.requests));
         for (Code code : Code.values()) {
             if (code.closes()) {
@@ -79,13 +81,14 @@ final class DeskStatus {
 
     /** @param whyNotReady null if it is */
     void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
-        credits = intake.turns().credits(Turns.Lane.ORDINARY).limit();
-        riskIsBehind = intake.turns().makesWayForRisk();
+        credits = intake.admission().size();
+        riskIsBehind = intake.admission().riskIsBehind();
         shed = intake.shedOrders();
+        warnings = intake.warnings();
         sessions = sessionCount;
         connections = connectionCount;
         inFlight = intake.inFlight();
-        held = intake.turns().waiting();
+        held = intake.admission().waitingSessions();
         requests = intake.requests();
         notReady = whyNotReady;
     }

@@ -16,19 +16,32 @@ final class FirstSent {
 
     private final long loginNanos;
     private long lastNanos;
+    private long firstPassedDeadline = Long.MAX_VALUE;
+    private long resentSpanNanos;
 
     FirstSent(long loginNanos) {
         this.loginNanos = loginNanos;
         lastNanos = loginNanos - USUAL_MOVE_NANOS;
     }
 
+    /** A backlog that is resent comes all at once, and only its deadlines show for how long it was gathering. */
+    long resentSpanNanos() {
+        return resentSpanNanos;
+    }
+
     /** A client chooses its deadlines, but no lie makes an order older than a lifetime. */
     long of(DirectBuffer request, int offset, int length, long readNanos, long venueNanos) {
         if (readNanos - loginNanos >= RESENDING_NANOS) {
+            resentSpanNanos = 0;
             return readNanos;
         }
         if (Envelope.isSheddable(request, offset, length)) {
-            long leftNanos = Math.max(Envelope.deadline(request, offset, length), venueNanos) - venueNanos;
+            long deadline = Envelope.deadline(request, offset, length);
+            if (deadline < venueNanos) {
+                firstPassedDeadline = Math.min(firstPassedDeadline, deadline);
+                resentSpanNanos = deadline - firstPassedDeadline;
+            }
+            long leftNanos = Math.max(deadline, venueNanos) - venueNanos;
             lastNanos = readNanos - Math.max(0, OrderEntry.ORDER_LIFETIME_NANOS - leftNanos);
         }
         return lastNanos;

@@ -153,11 +153,10 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private void step(long nowNanos) {
         intake.setVenueNanos(replicas.venueNanos(), replicas.stalledNanos(nowNanos));
         intake.setDisksFull(replicas.disksAreFull());
-        intake.turns().setSessions(sessions.size());
-        intake.turns().makeWayForRisk(replicas.riskIsBehind(), intake.venueNanos());
+        intake.admission().onRiskProgress(nowNanos, replicas.appliedByRisk(), replicas.position());
         health.review(nowNanos);
         if (!health.works()) {
-            intake.onStall();
+            intake.admission().onStall(nowNanos);
         }
         actOnHealth(nowNanos);
         Drain draining = drain;

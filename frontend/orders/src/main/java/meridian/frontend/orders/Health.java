@@ -35,7 +35,7 @@ final class Health {
     /** An outage is forgotten as soon as a long election is. */
     private static final long LONGEST_REMEMBERED_NANOS = MILLISECONDS.toNanos(1_000);
 
-    /** Credits keep a link's queue short, so a link that is too narrow shows as requests waiting and pings only this late. */
+    /** The window keeps a link's queue short, so a link that is too narrow shows as requests waiting and pings only this late. */
     private static final long NARROW_LINK_NANOS = MILLISECONDS.toNanos(25);
 
     /** A ping waits for this many of the desk's own cycles, which are long when it is busy. */
@@ -92,14 +92,14 @@ final class Health {
 
         pingNanos = replicas.roundTripNanos(nowNanos);
         long tookNanos = Math.max(
-                Math.max(stoppedNanos, intake.turns().roundTripNanos(nowNanos)),
+                Math.max(stoppedNanos, intake.admission().window().roundTripNanos(nowNanos)),
                 // Without any link there is no ping, and the stall says for how long.
                 pingNanos == Long.MAX_VALUE ? 0 : pingNanos);
         delayNanos = Math.min(tookNanos, nowNanos - wokeNanos);
         long offeredNanos = Math.max(tookNanos, idleLagNanos(cycleNanos));
         recentDelayNanos = Math.max(offeredNanos, Math.min(LONGEST_REMEMBERED_NANOS, recentDelayNanos - cycleNanos));
 
-        long crowdedNanos = intake.turns().crowdedNanos(nowNanos);
+        long crowdedNanos = intake.admission().crowdedNanos(nowNanos);
         if (!works || Math.max(crowdedNanos, offeredNanos) > STALLED_NANOS) {
             slowNanos = nowNanos;
         }
@@ -113,7 +113,7 @@ final class Health {
         }
         long offsetNanos = nowNanos - replicas.venueNanos();
         leastOffsetNanos = Math.min(offsetNanos, leastOffsetNanos + cycleNanos / DRIFT);
-        if (intake.hasJustAnswered() && intake.turns().roundTripNanos(nowNanos) < STALLED_NANOS / 2) {
+        if (intake.hasJustAnswered() && intake.admission().window().roundTripNanos(nowNanos) < STALLED_NANOS / 2) {
             // Quick outcomes show that there is no lag, whatever has become of either clock.
             leastOffsetNanos = Math.max(leastOffsetNanos, offsetNanos - STALLED_NANOS / 2);
         }
@@ -147,7 +147,7 @@ final class Health {
 
     /** It has lately been quick to give outcomes, so it has room for another's clients. */
     boolean isPrompt() {
-        return works && nowNanos - slowNanos > LASTING_NANOS;
+        return works && nowNanos - slowNanos > LASTING_NANOS && !intake.admission().clientsHoldBack(nowNanos);
     }
 
     /** What scouts are told: about how long outcomes have lately taken, or 0 if there have been none to rely on. */
@@ -155,7 +155,7 @@ final class Health {
         if (!works || nowNanos - stuckNanos <= SETTLED_NANOS) {
             return 0;
         }
-        long turnNanos = Math.min(intake.turns().crowdedNanos(nowNanos), LASTING_NANOS);
+        long turnNanos = Math.min(intake.admission().crowdedNanos(nowNanos), LASTING_NANOS);
         return 1 + NANOSECONDS.toMillis(Math.max(recentDelayNanos, turnNanos));
     }
 

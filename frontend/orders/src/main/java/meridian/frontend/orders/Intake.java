@@ -33,7 +33,6 @@ final class Intake {
 
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
 
-    private static final int USUAL_REQUEST_BYTES = 64;
 
     /** A front end runs no rules, so it stands in the way of none. */
     private static final short ALL_RULES = 255;
@@ -42,13 +41,10 @@ final class Intake {
     private final Ingress ingress;
     private final OutcomeTimer timer;
 
-    private final Turns turns;
+    private final Admission admission;
     private final long aliveIntervalNanos;
     private final SplittableRandom jitter;
 
-    private final Patience patience;
-    private final Capacity capacity;
-    private final Habit habit;
     private final Backlog.Pages pages = new Backlog.Pages();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -60,6 +56,7 @@ final class Intake {
     private boolean knowsVenueTime;
     private long requests;
     private long shed;
+    private long warnings;
     private int inFlight;
     private boolean answered;
     private boolean unsent;
@@ -81,27 +78,15 @@ final class Intake {
         nowNanos = sentNanos =
                 polledNanos = movedNanos = nextAliveNanos = node.clock().nanoTime();
         reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
-        turns = new Turns(nowNanos);
-        patience = new Patience(nowNanos);
-        capacity = new Capacity(nowNanos);
-        habit = new Habit(nowNanos);
+        admission = new Admission(nowNanos);
     }
 
     OutcomeTimer timer() {
         return timer;
     }
 
-    Turns turns() {
-        return turns;
-    }
-
-    Patience patience() {
-        return patience;
-    }
-
-    /** That of all the desk's sessions together. */
-    Habit habit() {
-        return habit;
+    Admission admission() {
+        return admission;
     }
 
     void setDisksFull(boolean full) {
@@ -111,21 +96,6 @@ final class Intake {
     /** A rejection is a record too, so while the venue's disks are full it is an outage for everybody but operators. */
     boolean isClosedTo(Connection connection) {
         return disksAreFull && !connection.isOperator();
-    }
-
-    boolean isCalm() {
-        return turns.waiting() == 0;
-    }
-
-    /** The venue is giving no outcomes. */
-    void onStall() {
-        patience.onStall(nowNanos);
-        capacity.onStall();
-    }
-
-    /** Whether more requests await an outcome here than can be answered in good time, or than shedding can hold in check. */
-    boolean isOverfull() {
-        return capacity.isExceededBy(pages.requests() + inFlight);
     }
 
     Backlog newBacklog() {
@@ -189,12 +159,11 @@ final class Intake {
 
     void onOutcome() {
         answered = true;
-        capacity.onOutcome();
     }
 
-    /** A request has had its outcome, or its connection has ended. */
-    void onAnswered() {
-        inFlight--;
+    /** They have had their outcomes, or their connection has ended. */
+    void onAnswered(int count) {
+        inFlight -= count;
     }
 
     void login(int sessionId, long firstResponse, LoginVerdict verdict, int deskAddress, long token) {
@@ -238,12 +207,7 @@ final class Intake {
     void poll(long cycleNanos) {
         nowNanos = cycleNanos;
 
-        // Before the turns, since what they send cannot have been committed yet.
-        capacity.followShedding(
-                patience.isShedding(nowNanos), waitsForSequencers(), pages.requests() + inFlight, nowNanos);
-        turns.give(nowNanos);
-        capacity.review(nowNanos, turns.crowdedNanos(nowNanos));
-        habit.review(nowNanos, isCalm());
+        admission.poll(nowNanos, pages.requests());
         stayAlive();
         answeredNanos = answered ? nowNanos : answeredNanos;
         if (answered || inFlight == 0 || allCommitted()) {
@@ -256,11 +220,6 @@ final class Intake {
             unsent = false;
             ingress.poll(nowNanos);
         }
-    }
-
-    /** Whether most of what is in flight is not yet committed. To the sequencers, a rejection is a record like any other. */
-    private boolean waitsForSequencers() {
-        return inFlight > Credits.USUAL / 8 && ingress.pendingBytes() > (long) inFlight * USUAL_REQUEST_BYTES / 2;
     }
 
     /** A silent front end's sessions are ended. The first announcement goes ahead of this desk's first login. */
@@ -305,6 +264,14 @@ final class Intake {
 
     long requests() {
         return requests;
+    }
+
+    void onWarning() {
+        warnings++;
+    }
+
+    long warnings() {
+        return warnings;
     }
 
     long shedOrders() {

@@ -2,15 +2,12 @@ package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.BitSet;
 import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
-import meridian.frontend.orders.Turns.Lane;
 import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
-import meridian.protocol.sbe.CancelOrderDecoder;
-import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
 
 /**
@@ -18,45 +15,38 @@ import org.agrona.DirectBuffer;
  * it back. One that only finds the venue full is still read: its requests wait here, where their age is known.
  */
 final class RequestFlow {
-    private static final int REQUESTS_PER_TURN = 16;
-    private static final int REQUESTS_PER_LATE_TURN = 256;
+    /** A session with nothing else on its way may overdraw the window by so much, to cancel or to close. */
+    private static final int RESERVE = Miniature.size(256, 8);
 
-    /** A late turn ends before a session's younger requests can keep other sessions' older ones waiting. */
-    private static final long SPAN_OF_LATE_TURN_NANOS = MILLISECONDS.toNanos(200);
-
+    private static final int VISITS_REMEMBERED = 8;
     private static final long WARNED_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long WARNING_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
-    private static final long JUDGED_AGAIN_NANOS = MILLISECONDS.toNanos(250);
+
 
     private static final int MOST_IN_FLIGHT = Miniature.size(4_096, 128);
 
-    /** A power of two. Overload makes round trips long, and the busiest session's excess must still be rejected as fast as it comes. */
-    private static final int MOST_WITH_LATE = 8 * MOST_IN_FLIGHT;
+    /** Overload makes round trips long, and the busiest session must not fall behind for that alone. */
+    private static final int MOST_WHEN_OVERDUE = 8 * MOST_IN_FLIGHT;
 
     private final Intake intake;
     private final Connection connection;
     private final int sessionId;
     private final int epoch;
-    private final LateSessions.Place latePlace = new LateSessions.Place(this);
-    private final Overdraft overdraft = new Overdraft();
-    private final Habit habit;
     private final FirstSent firstSent;
 
     /** None until a request has had to wait. */
     private Backlog backlog;
 
+    private Place place;
+
     private int waiting;
     private int inFlight;
-    private int sent;
     private long lastSentId;
+    private int waitingCloses;
+    private long lastOrderNanos;
+    private int sentSinceVisit;
+    private float usualPerVisit;
 
-    /** Two bits for each request in flight, by its count, which say in what lane it went. None until one has left the ordinary lane. */
-    private BitSet lanes;
-
-    private boolean awaitsTurn;
-    private boolean quiet;
-    /** See {@link Turns#count}. */
-    private double mark;
     /** Time that the session's own waste has cost it earns it no free rejections. */
     private long heldForWasteNanos;
 
@@ -76,9 +66,8 @@ final class RequestFlow {
         this.connection = connection;
         this.sessionId = sessionId;
         this.epoch = epoch;
-        habit = new Habit(intake.nowNanos());
         firstSent = new FirstSent(intake.nowNanos());
-        heldForWasteNanos = intake.nowNanos();
+        heldForWasteNanos = lastOrderNanos = intake.nowNanos();
         warnedNanos = heldForWasteNanos - WARNING_INTERVAL_NANOS;
     }
 
@@ -101,125 +90,77 @@ final class RequestFlow {
     void onRequest(DirectBuffer received, int receivedOffset, int length) {
         DirectBuffer request = intake.withDeadline(received, receivedOffset, length);
         int offset = request == received ? receivedOffset : 0;
-        habit.onRequest();
-        intake.habit().onRequest();
-        boolean hasCredit = inFlight < MOST_IN_FLIGHT
-                && (connection.runsTheVenue() || intake.turns().mayGoAtOnce());
-        boolean mayGoAtOnce = hasCredit || mayUseReserve(request, offset);
-        if (waiting == 0 && mayGoAtOnce && !intake.isClosedTo(connection)) {
+        if (waiting == 0 && mayGoAtOnce(request, offset, length)) {
             intake.request(sessionId, epoch, request, offset, length);
-            onSent(Envelope.requestId(request, offset), hasCredit ? Lane.ORDINARY : Lane.QUIET);
+            onSent(Envelope.requestId(request, offset));
             if (inFlight < mostInFlight()) {
                 return;
             }
         } else {
-            backlog = backlog == null ? intake.newBacklog() : backlog;
-            long readNanos = intake.clockNanos();
-            countAgainstWindow(request, offset, length, readNanos);
-            long firstSentNanos = firstSent.of(request, offset, length, readNanos, intake.venueNanos());
-            backlog.add(readNanos, firstSentNanos, request, offset, length);
-            waiting++;
-            mark = intake.turns().count(mark);
+            keep(request, offset, length);
         }
         review();
     }
 
-    private void countAgainstWindow(DirectBuffer request, int offset, int length, long readNanos) {
-        if (waiting == 0) {
-            overdraft.onEmptyBacklog();
+    private boolean mayGoAtOnce(DirectBuffer request, int offset, int length) {
+        return inFlight < MOST_IN_FLIGHT
+                && !intake.isClosedTo(connection)
+                && (intake.admission().mayGoAtOnce(0)
+                        || connection.runsTheVenue()
+                        || (inFlight == 0
+                                && (Envelope.isCancel(request, offset) || Envelope.isClose(request, offset, length))
+                                && intake.admission().mayGoAtOnce(RESERVE)));
+    }
+
+    private void keep(DirectBuffer request, int offset, int length) {
+        if (backlog == null) {
+            backlog = intake.newBacklog();
+            place = new Place(intake.admission(), this);
         }
-        boolean isOrder = Envelope.isSheddable(request, offset, length);
-        if (isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos()) {
-            overdraft.onExpiredOrder(Envelope.deadline(request, offset, length));
+        long readNanos = intake.clockNanos();
+        long firstSentNanos = firstSent.of(request, offset, length, readNanos, intake.venueNanos());
+        boolean spared = waitingCloses < OrderEntry.CLOSES_IN_WINDOW && Envelope.isClose(request, offset, length);
+        backlog.add(readNanos, firstSentNanos, spared, request, offset, length);
+        waitingCloses += spared ? 1 : 0;
+        waiting++;
+
+        if (!spared) {
+            boolean isOrder = Envelope.isSheddable(request, offset, length);
+            lastOrderNanos = isOrder ? readNanos : lastOrderNanos;
+            place.onRequest(isOrder, Math.max(readNanos - backlog.oldestReadNanos(), firstSent.resentSpanNanos()));
         }
-        overdraft.onRequest(isOrder, waiting == 0 ? 0 : readNanos - backlog.oldestReadNanos());
     }
 
-    boolean isBeyondWindow() {
-        return overdraft.isBeyondWindow();
+    /** What it sends between two visits while the desk is calm. */
+    float usualPerVisit() {
+        return usualPerVisit;
     }
 
-    /** A session that has nothing else on its way can cancel without waiting for a turn. */
-    private boolean mayUseReserve(DirectBuffer request, int offset) {
-        int templateId = Envelope.templateId(request, offset);
-        return inFlight == 0
-                && (templateId == CancelOrderDecoder.TEMPLATE_ID || templateId == MassCancelDecoder.TEMPLATE_ID)
-                && intake.turns().credits(Lane.QUIET).haveReserve();
+    boolean oldestIsCancel() {
+        return Envelope.isCancel(backlog.oldest(), backlog.oldestOffset());
     }
 
-    /** So is one that sends no more than it used to, while others do. The venue carried all that they used to send. */
-    boolean isQuiet(double quietMark) {
-        return mark <= quietMark || (habit.isKept() && !intake.habit().isKept() && !isBeyondWindow());
-    }
-
-    /** It is asked again only if even the quiet have had to wait long, so a short burst costs a quiet session nothing. */
-    boolean isStillQuiet(double quietMark) {
-        quiet = isQuiet(quietMark) || waiting == 0 || intake.nowNanos() - waitingSinceNanos() < JUDGED_AGAIN_NANOS;
-        return quiet;
-    }
-
-    /** Returns how many requests it sent. A turn of the busy is for timely ones, so it first sends late ones if it can. */
-    int takeTurn() {
-        awaitsTurn = false;
-        if (intake.isClosedTo(connection)) {
-            return 0;
-        }
-        if (!quiet && hasLateRequest() && intake.turns().credits(Lane.LATE).areLeft()) {
-            sendLateRequests();
-        }
-        int count = 0;
-        for (; count < REQUESTS_PER_TURN && waiting > 0 && maySend(); count++) {
-            sendOldest(hasLateRequest(), quiet ? Lane.QUIET : Lane.ORDINARY);
-        }
-        review();
-        return count;
-    }
-
-    /** Whether it has been served since the oldest of its requests had been waiting from this time. */
-    boolean hasMovedOnFrom(long sinceNanos) {
-        return waiting == 0 || owedSinceNanos() - sinceNanos > 0;
-    }
-
-    int takeLateTurn() {
-        int count = sendLateRequests();
-        review();
-        return count;
-    }
-
-    private int sendLateRequests() {
-        int count = 0;
-        long untilNanos = waiting == 0 ? 0 : owedSinceNanos() + SPAN_OF_LATE_TURN_NANOS;
-        while (count < REQUESTS_PER_LATE_TURN && maySendLate() && !hasMovedOnFrom(untilNanos) && hasLateRequest()) {
-            sendOldest(true, Lane.LATE);
-            count++;
-        }
-        return count;
-    }
-
-    /** A cancel is sent however late it is. So is an order that has expired, for its rejection to say so. */
-    private void sendOldest(boolean late, Lane lane) {
+    /** A cancel or a close is sent however late it is. So is an order that has expired, for its rejection to say so. */
+    void sendOldest() {
         DirectBuffer request = backlog.oldest();
         int offset = backlog.oldestOffset();
         int length = backlog.oldestLength();
         boolean isOrder = Envelope.isSheddable(request, offset, length);
         boolean expired = isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos();
-        if (late && isOrder && !expired) {
+        boolean late = intake.admission().sheds(waitingSinceNanos(), lastOrderNanos, intake.nowNanos());
+        if (late && isOrder && !expired && !backlog.oldestIsSpared()) {
             intake.shed(sessionId, epoch, Envelope.requestId(request, offset));
         } else {
             intake.request(sessionId, epoch, request, offset, length);
         }
-        onSent(Envelope.requestId(request, offset), lane);
+        onSent(Envelope.requestId(request, offset));
+        waitingCloses -= backlog.oldestIsSpared() ? 1 : 0;
         backlog.removeOldest();
         waiting--;
     }
 
-    private boolean hasLateRequest() {
-        if (waiting == 0) {
-            return false;
-        }
-        long nowNanos = intake.nowNanos();
-        boolean hasItsSecond = quiet && nowNanos - owedSinceNanos() < Patience.FOR_QUIET_NANOS;
-        return intake.patience().isOver(nowNanos - waitingSinceNanos(), hasItsSecond, nowNanos);
+    boolean isOverdue() {
+        return waiting > 0 && intake.nowNanos() - owedSinceNanos() >= Admission.OVERDUE_NANOS;
     }
 
     private long waitingSinceNanos() {
@@ -227,60 +168,44 @@ final class RequestFlow {
     }
 
     /** It includes any wait at another front end. */
-    private long owedSinceNanos() {
+    long owedSinceNanos() {
         return heldForWasteNanos - backlog.oldestReadNanos() > 0 ? heldForWasteNanos : backlog.oldestFirstSentNanos();
     }
 
-    private void onSent(long clientOrderId, Lane lane) {
+    private void onSent(long clientOrderId) {
         // The sequence would drop it in silence, and the desk would take the missing outcome for a fault of its link.
         if (lastSentId != 0 && clientOrderId != lastSentId + 1) {
             throw new IllegalStateException(
                     "session " + sessionId + " has request " + clientOrderId + " sent after " + lastSentId);
         }
         lastSentId = clientOrderId;
-        lanes = lane != Lane.ORDINARY && lanes == null ? new BitSet() : lanes;
-        if (lanes != null) {
-            lanes.set(laneBit(sent), lane == Lane.QUIET);
-            lanes.set(laneBit(sent) + 1, lane == Lane.LATE);
-        }
-        sent++;
         inFlight++;
+        sentSinceVisit++;
         if (!connection.runsTheVenue()) {
-            intake.turns().credits(lane).take();
+            intake.admission().window().onSent();
         }
     }
 
     void onOutcome() {
-        releaseOldest();
+        release(1);
         intake.onOutcome();
         if (waiting > 0 || connection.paused()) {
             review();
         }
     }
 
-    private void releaseOldest() {
+    private void release(int requests) {
         if (!connection.runsTheVenue()) {
-            intake.turns().credits(laneOf(sent - inFlight)).giveBack();
+            intake.admission().window().onAnswered(requests);
         }
-        inFlight--;
-        intake.onAnswered();
+        inFlight -= requests;
+        intake.onAnswered(requests);
     }
 
     void onOverRateLimit() {
         if (!excuses.tryUse()) {
             countWaste(1);
         }
-    }
-
-    private Lane laneOf(int count) {
-        if (lanes == null) {
-            return Lane.ORDINARY;
-        }
-        return lanes.get(laneBit(count)) ? Lane.QUIET : lanes.get(laneBit(count) + 1) ? Lane.LATE : Lane.ORDINARY;
-    }
-
-    private static int laneBit(int count) {
-        return 2 * (count & (MOST_WITH_LATE - 1));
     }
 
     void countWaste(int units) {
@@ -298,7 +223,8 @@ final class RequestFlow {
         if (excuses != null) {
             excuses.earn(nowNanos, unanswered(), !connection.paused());
         }
-        habit.review(nowNanos, intake.isCalm());
+        usualPerVisit += intake.admission().isCalm(nowNanos) ? (sentSinceVisit - usualPerVisit) / VISITS_REMEMBERED : 0;
+        sentSinceVisit = 0;
         onProbation &= nowNanos - probationEndNanos < 0;
         review();
         warnOfOverload(nowNanos);
@@ -310,8 +236,9 @@ final class RequestFlow {
         if (waiting > 0
                 && nowNanos - warnedNanos >= WARNING_INTERVAL_NANOS
                 && nowNanos - waitingSinceNanos() >= WARNED_AFTER_NANOS
-                && intake.isOverfull()) {
+                && intake.admission().isOverloaded()) {
             warnedNanos = nowNanos;
+            intake.onWarning();
             connection.tell(Code.OVERLOADED, 0, "more requests are waiting than can be answered in time");
         }
     }
@@ -324,9 +251,7 @@ final class RequestFlow {
 
     /** What was still waiting is not in the sequence, as the client's next login will tell it. */
     void end() {
-        while (inFlight > 0) {
-            releaseOldest();
-        }
+        release(inFlight);
         if (waiting > 0) {
             backlog.clear();
             waiting = 0;
@@ -334,27 +259,22 @@ final class RequestFlow {
     }
 
     void review() {
-        boolean open = !intake.isClosedTo(connection);
-        if (open && waiting > 0 && !awaitsTurn && maySend()) {
-            awaitsTurn = true;
-            quiet = intake.turns().join(this);
+        if (maySendOldest()) {
+            place.join();
         }
-        if (open && !latePlace.isTaken() && maySendLate() && hasLateRequest()) {
-            intake.turns().late().join(latePlace, owedSinceNanos());
-        }
-        boolean reads = !leaving && (waiting == 0 ? maySend() : maySendLate() && !backlog.isFull());
+        boolean reads = !leaving && maySend(waiting > 0) && (waiting == 0 || !backlog.isFull());
         // Some room first, or each outcome would cost two system calls.
         if (connection.paused() ? reads && (waiting > 0 || inFlight <= mostInFlight() / 2) : !reads) {
             connection.pause(!reads);
         }
     }
 
-    private boolean maySend() {
-        return inFlight < mostInFlight() && waste <= Waste.UNITS_PER_PERIOD;
+    boolean maySendOldest() {
+        return waiting > 0 && !intake.isClosedTo(connection) && maySend(isOverdue());
     }
 
-    private boolean maySendLate() {
-        return maySend() || (!onProbation && inFlight < MOST_WITH_LATE && waste <= Waste.UNITS_PER_PERIOD);
+    private boolean maySend(boolean overdue) {
+        return inFlight < (overdue && !onProbation ? MOST_WHEN_OVERDUE : mostInFlight()) && waste <= Waste.UNITS_PER_PERIOD;
     }
 
     private int mostInFlight() {

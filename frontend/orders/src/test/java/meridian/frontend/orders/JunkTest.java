@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JunkTest {
     private static final int ATTACK_SECONDS = 3;
     private static final long TOLERATED_BYTES = ATTACK_SECONDS * 400_000L;
+    private static final int USUAL_WINDOW = 1_024;
     private static final int UNKNOWN_TEMPLATE = 39;
 
     private final SteppedVenue venue = new SteppedVenue();
@@ -78,8 +79,8 @@ class JunkTest {
     void waitingOffItsOwnWasteDoesNotGetASessionShed() {
         venue.replicas().forEach(replica -> replica.recordsPerCycle = 500);
         BareClient attacker = loggedIn(venue, 1, ALICE, 0);
-        attacker.orders(1, Credits.USUAL);
-        for (long id = Credits.USUAL + 1; id <= Credits.USUAL + 4_096; id++) {
+        attacker.orders(1, USUAL_WINDOW);
+        for (long id = USUAL_WINDOW + 1; id <= USUAL_WINDOW + 4_096; id++) {
             UnsafeBuffer request = Messages.order(id);
             if (id % 16 == 1) {
                 Envelope.setDeadline(request, 0, 1); // What follows an expired order goes with it, in long turns.
@@ -88,7 +89,7 @@ class JunkTest {
             }
             attacker.request(request);
         }
-        for (long id = Credits.USUAL + 4_097; id <= 6_000; id++) {
+        for (long id = USUAL_WINDOW + 4_097; id <= 6_000; id++) {
             UnsafeBuffer patient = Messages.order(id);
             Envelope.setDeadline(patient, 0, Long.MAX_VALUE);
             attacker.request(patient);
@@ -170,7 +171,7 @@ class JunkTest {
         venue.quorum = false;
         restless.orders(1_001, 5_000);
         venue.runMillis(10);
-        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isGreaterThanOrEqualTo(Credits.USUAL);
+        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isGreaterThanOrEqualTo(USUAL_WINDOW);
     }
 
     @Test

@@ -99,11 +99,15 @@ final class LibraryClient implements SessionListener, Clock {
 
     /** Keeps to the session's window. Returns the client order ID, or 0 if the order was refused. */
     long offerOrder() {
-        if (!session.hasRoomForOrders()) {
+        return offer(Messages.order(0));
+    }
+
+    long offer(DirectBuffer request) {
+        if (!session.hasRoomFor(request, 0, request.capacity())) {
             refusals++;
             return 0;
         }
-        return send(Messages.order(0));
+        return send(request);
     }
 
     /** It counts a request that is still waiting. */

@@ -3,6 +3,7 @@ package meridian.frontend.orders;
 import java.util.function.Consumer;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
@@ -56,6 +57,12 @@ final class Messages {
                 .side(side)
                 .timeInForce(timeInForce)
                 .price(price);
+        return order;
+    }
+
+    static UnsafeBuffer close(long clientOrderId) {
+        UnsafeBuffer order = immediateOrder(clientOrderId);
+        new NewOrderEncoder().wrap(order, Envelope.HEADER_BYTES).reduceOnly(Flag.Yes);
         return order;
     }
 

@@ -81,7 +81,8 @@ class OverloadTest {
         finish();
 
         assertThat(longestWaitMillis(quiet)).isLessThan(250);
-        assertThat(longestWaitMillis(loud)).isBetween(1_000L, 2_000L);
+        assertThat(longestWaitMillis(loud)).isLessThan(2_000);
+        assertThat(count(loud, RejectReason.Overloaded)).isPositive();
         assertNobodyMovedOrWaits();
     }
 

@@ -104,7 +104,7 @@ class SlowRiskTest {
                 worstLagMillis = Math.max(worstLagMillis, NANOSECONDS.toMillis(venue.epochNanos() - sequencedNanos));
             }
             if (!replica.frozen && NANOSECONDS.toMillis(nowNanos) % REPORT_MILLIS == 0) {
-                venue.replicas().forEach(gateway -> gateway.riskLag.onProgress(applied));
+                venue.replicas().forEach(gateway -> gateway.appliedByRisk = Math.max(gateway.appliedByRisk, applied));
             }
         }
     }

@@ -23,7 +23,6 @@ import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
-import meridian.replica.RiskLag;
 import meridian.replica.Role;
 import meridian.replica.output.AccessWarnings;
 import meridian.simulator.Host;
@@ -43,7 +42,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
             EnumSet.of(RejectReason.Overloaded, RejectReason.DeadlinePassed, RejectReason.UnknownOrder);
 
     final Host host;
-    final RiskLag riskLag = new RiskLag();
+    long appliedByRisk;
     boolean cutFromStream;
     long lagNanos;
     /** The lag is then its relay's, and so it seems current. */
@@ -67,7 +66,6 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     private final List<Runnable> questions = new ArrayList<>();
     private Role role;
     private long budget;
-    private boolean riskIsBehind;
 
     SteppedReplica(SteppedVenue venue, NodeConfig config, int incarnation) {
         super(venue, config, incarnation);
@@ -98,7 +96,6 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     void cycle(long nowNanos) {
         network.poll(0);
         follow();
-        riskIsBehind = riskLag.isTooLong(nowNanos, core.sequence());
         busyCycles += budget <= 0 ? 1 : 0;
         if (!replaysWait) {
             waitingReplays.forEach(Runnable::run);
@@ -157,7 +154,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
             }
             byte[] copy = new byte[length];
             message.getBytes(offset, copy);
-            responses.computeIfAbsent(key, id -> new ArrayList<>()).add(new UnsafeBuffer(copy));
+            responses.computeIfAbsent(key, id -> new ArrayList<>()).add(venue.shared(key, number, copy));
             if (role != null) {
                 role.onOutput(channel, key, number, message, offset, length);
             }
@@ -231,8 +228,8 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     }
 
     @Override
-    public boolean riskIsBehind() {
-        return riskIsBehind;
+    public long appliedByRisk() {
+        return appliedByRisk;
     }
 
     @Override

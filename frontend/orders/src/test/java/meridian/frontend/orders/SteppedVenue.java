@@ -7,6 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.HashMap;
+import org.agrona.DirectBuffer;
 import java.util.function.LongConsumer;
 import meridian.core.Core;
 import meridian.platform.Clock;
@@ -63,6 +67,7 @@ final class SteppedVenue implements Clock {
     private final List<SteppedFrontEnd> frontEnds = new ArrayList<>();
     private final List<SteppedReplica> replicas = new ArrayList<>();
     private final List<LongConsumer> clients = new ArrayList<>();
+    private final Map<Integer, List<DirectBuffer>> responses = new HashMap<>();
     private long millis;
     private long missedMillis;
     private long timelines;
@@ -205,6 +210,16 @@ final class SteppedVenue implements Clock {
                 Messages.of(
                         new TimelineStartedEncoder(),
                         started -> started.timelineId(0xA000 + ++timelines).cause(TimelineCause.ColdStart)));
+    }
+
+    /** Replicas that agree keep one copy of a response between them, so that a long test fits in memory. */
+    DirectBuffer shared(int sessionId, long number, byte[] response) {
+        List<DirectBuffer> stream = responses.computeIfAbsent(sessionId, id -> new ArrayList<>());
+        if (number > stream.size()) {
+            stream.add(new UnsafeBuffer(response));
+        }
+        DirectBuffer first = stream.get((int) number - 1);
+        return Arrays.equals(first.byteArray(), response) ? first : new UnsafeBuffer(response);
     }
 
     long count(RecordKind kind, int sessionId) {

@@ -59,6 +59,10 @@ final class TraderSession implements SessionListener {
         return failed || session.hasRoomForOrders();
     }
 
+    boolean hasRoomForCloses() {
+        return failed || session.hasRoomForCloses();
+    }
+
     boolean isConnected() {
         return connected;
     }

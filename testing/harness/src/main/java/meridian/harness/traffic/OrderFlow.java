@@ -128,18 +128,18 @@ public final class OrderFlow {
     }
 
     public void write(Trader trader, long clientOrderId, Kind intended, int instrumentId) {
-        write(trader, clientOrderId, intended, instrumentId, true);
+        write(trader, clientOrderId, intended, instrumentId, true, true);
     }
 
     /** Returns false, and writes nothing, if what the trader wants to send is an order and there is no room for one. */
-    public boolean write(Trader trader, long clientOrderId, Kind intended, int instrumentId, boolean roomForOrders) {
+    public boolean write(Trader trader, long clientOrderId, Kind intended, int instrumentId, boolean roomForOrders, boolean roomForCloses) {
         Kind kind = holdingBookSize(intended, trader.openOrders.size() > 0);
         if (kind == Kind.CLOSE && trader.positions.size() == 0) {
             kind = Kind.IOC;
         }
         newestKind = kind;
         sent[kind.ordinal()]++;
-        if (!roomForOrders && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
+        if (!(kind == Kind.CLOSE ? roomForCloses : roomForOrders) && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
             return false;
         }
         switch (kind) {

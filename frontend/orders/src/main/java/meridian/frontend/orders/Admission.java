@@ -1,0 +1,198 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * A desk's one rule of admission. A request goes to the sequence at once if the {@link Window} has room. Otherwise its session waits for a
+ * fair turn. Fair turns alone would leave the busiest ever further behind, so a part of the window goes to overdue requests, oldest first.
+ * An order that has not gone by the deadline is shed. A shed order costs a record too, so well before that clients are told to send less.
+ */
+final class Admission {
+    static final long OVERDUE_NANOS = MILLISECONDS.toNanos(500);
+
+    /** From this age on, overdue requests have three quarters of the window instead of one. */
+    private static final long URGENT_NANOS = MILLISECONDS.toNanos(800);
+
+    private static final double LARGER_PART = 0.75;
+
+    /** For each such time by which its oldest request is past being urgent, a desk puts up with as much queue again. */
+    private static final long HASTE_NANOS = MILLISECONDS.toNanos(250);
+
+    private static final int MOST_HASTE = 2;
+
+    /** This leaves a rejection another second to arrive. */
+    private static final long SHED_NANOS = MILLISECONDS.toNanos(1_000);
+
+    /** A backlog is no burst if it has lasted this long, and would take as long again. */
+    private static final long LASTING_NANOS = MILLISECONDS.toNanos(400);
+
+    /** By then a client has heard that the desk is overloaded. */
+    private static final long WARNING_NANOS = MILLISECONDS.toNanos(250);
+
+    /** For so long after an overload, clients may still be refusing orders. */
+    private static final long HOLDING_BACK_NANOS = MILLISECONDS.toNanos(3_000);
+
+    private static final long RISK_ALLOWANCE_NANOS = MILLISECONDS.toNanos(300);
+
+    private final Window window;
+    private final RiskProgress risk;
+    private final Queue<Place> byShare = new PriorityQueue<>(Comparator.comparingDouble(Place::shareOnJoining));
+    private final Queue<Place> byAge =
+            new PriorityQueue<>((one, other) -> Long.signum(one.owedSinceNanos() - other.owedSinceNanos()));
+
+    private int size;
+    private int sizeWithRisk;
+    private int unanswered;
+    /** Positive while more than their share of requests have gone by age. */
+    private double owedToFairTurns;
+
+    private long emptyNanos;
+    private long stalledNanos;
+    private boolean overloaded;
+    private long overloadedNanos;
+    private double fairShare;
+    private long overloadedSinceNanos;
+
+    Admission(long nowNanos) {
+        window = new Window(nowNanos);
+        risk = new RiskProgress(nowNanos);
+        emptyNanos = stalledNanos = nowNanos;
+        overloadedNanos = nowNanos - HOLDING_BACK_NANOS;
+    }
+
+    Window window() {
+        return window;
+    }
+
+    void onStall(long nowNanos) {
+        stalledNanos = nowNanos;
+        window.onStall();
+    }
+
+    void onRiskProgress(long nowNanos, long appliedByRisk, long sequence) {
+        risk.review(nowNanos, appliedByRisk, sequence, window.answered());
+    }
+
+    /** @param reserve how far this request may overdraw the window. With any, it also passes those who wait */
+    boolean mayGoAtOnce(int reserve) {
+        return reserve > 0 ? window.inFlight() < size + reserve : waitingSessions() == 0 && hasRoom() && !waitsForRisk();
+    }
+
+    void awaitFairTurn(Place place) {
+        fairShare = Math.nextUp(fairShare); // So that those who have had nothing are served in the order in which they came.
+        byShare.add(place);
+    }
+
+    void awaitTurnByAge(Place place) {
+        byAge.add(place);
+    }
+
+    /**
+     * A session that sends on when it has been told not to loses an order as soon as that is overdue. Nothing is shed while all that waits
+     * would fit in the window.
+     *
+     * @param lastOrderNanos when the session's newest order was read
+     */
+    boolean sheds(long readNanos, long lastOrderNanos, long nowNanos) {
+        boolean ignoresWarning = overloaded && lastOrderNanos - readNanos >= OVERDUE_NANOS && lastOrderNanos - overloadedSinceNanos >= WARNING_NANOS;
+        return (nowNanos - readNanos >= SHED_NANOS || ignoresWarning) && unanswered > size;
+    }
+
+    void poll(long nowNanos, int requestsInBacklogs) {
+        unanswered = requestsInBacklogs + window.inFlight();
+        window.poll(nowNanos);
+        long oldestNanos = byAge.isEmpty() ? 0 : nowNanos - byAge.element().owedSinceNanos();
+        // A desk whose requests are older puts up with a longer queue, to which the other desks then yield.
+        double haste = window.isStalled() ? 0 : Math.max(0, Math.min(MOST_HASTE, (double) (oldestNanos - URGENT_NANOS) / HASTE_NANOS));
+        size = window.size((long) (Window.QUEUE_NANOS * (1 + haste)));
+        sizeWithRisk = size + window.answersIn(RISK_ALLOWANCE_NANOS);
+        giveTurns(oldestNanos > URGENT_NANOS ? LARGER_PART : 1 - LARGER_PART);
+        reviewBacklog(nowNanos);
+    }
+
+    /** Overdue requests do not wait for the risk replicas, which therefore cannot stop trading however slow they are. */
+    private void giveTurns(double partByAge) {
+        while (hasRoom()) {
+            boolean fairTurnIsOpen = !byShare.isEmpty() && !waitsForRisk();
+            if (fairTurnIsOpen && (owedToFairTurns > 0 || byAge.isEmpty())) {
+                fairShare = Math.max(fairShare, byShare.element().shareOnJoining());
+                int sent = byShare.remove().takeFairTurn();
+                owedToFairTurns = byAge.isEmpty() ? 0 : owedToFairTurns - partByAge * sent;
+            } else if (!byAge.isEmpty()) {
+                int sent = byAge.remove().takeTurnByAge();
+                owedToFairTurns = fairTurnIsOpen ? owedToFairTurns + (1 - partByAge) * sent : 0;
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void reviewBacklog(long nowNanos) {
+        if (waitingSessions() == 0) {
+            emptyNanos = nowNanos;
+            overloaded = false;
+            return;
+        }
+        window.onFull();
+        boolean lasts = Math.min(crowdedNanos(nowNanos), nowNanos - stalledNanos) > LASTING_NANOS;
+        if (!overloaded && unanswered > window.size(lasts ? LASTING_NANOS : SHED_NANOS)) {
+            overloaded = true;
+            overloadedSinceNanos = nowNanos;
+        }
+        overloadedNanos = overloaded ? nowNanos : overloadedNanos;
+    }
+
+    private boolean hasRoom() {
+        return window.inFlight() < size;
+    }
+
+    boolean riskIsBehind() {
+        return risk.lagNanos() > RISK_ALLOWANCE_NANOS;
+    }
+
+    private boolean waitsForRisk() {
+        int unapplied = risk.unapplied(window.answered());
+        return unapplied > 0 && window.inFlight() + unapplied >= sizeWithRisk;
+    }
+
+    /** Whether clients must send less, if all are to be answered in time. It then holds until nobody waits. */
+    boolean isOverloaded() {
+        return overloaded;
+    }
+
+    /** Then the desk has no room to spare, even if nobody waits. */
+    boolean clientsHoldBack(long nowNanos) {
+        return nowNanos - overloadedNanos < HOLDING_BACK_NANOS;
+    }
+
+    boolean isCalm(long nowNanos) {
+        return waitingSessions() == 0 && !clientsHoldBack(nowNanos);
+    }
+
+    /** How many orders a session with no past would have had by now, if it had always been waiting. */
+    double fairShare() {
+        return fairShare;
+    }
+
+    /** Whether a session's backlog is under half the average one. */
+    boolean isSmall(int backlog) {
+        return 2L * backlog * waitingSessions() < unanswered;
+    }
+
+    int size() {
+        return size;
+    }
+
+    int waitingSessions() {
+        return byShare.size();
+    }
+
+    /** For how long somebody has been waiting without a break. */
+    long crowdedNanos(long nowNanos) {
+        return nowNanos - emptyNanos;
+    }
+}

@@ -1,0 +1,134 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.platform.Miniature;
+
+/**
+ * How many requests a desk may have in flight, which is from when they go to the sequence until their outcomes are back. It is what the
+ * venue is measured to answer for this desk in an idle round trip and a short queue. So whatever is slowest, be it a core, the sequencers or
+ * a link, always has work, and never a long queue, in which nobody would have priority. See {@code journal/290}.
+ */
+final class Window {
+    /** It also rides out a slow fsync or a collection. */
+    static final long QUEUE_NANOS = MILLISECONDS.toNanos(100);
+
+    /** What a desk that has not been busy assumes. */
+    private static final int LEAST_IDLE_PER_SECOND = Miniature.size(10_000, 240);
+
+    private static final int SMALLEST = Miniature.size(384, 16);
+
+    /** All desks wait in one queue and add this, so they settle on equal windows without hearing of each other. */
+    private static final int INCREMENT = Miniature.size(64, 8);
+
+    /** A venue that kept nobody waiting could have done more. */
+    private static final double HEADROOM = 1.25;
+
+    private static final long MEMORY_NANOS = MILLISECONDS.toNanos(200);
+    private static final long IDLE_MEMORY_NANOS = MILLISECONDS.toNanos(2_000);
+    private static final long SHORTEST_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
+    private static final long LONGEST_IDLE_TRIP_NANOS = MILLISECONDS.toNanos(250);
+    private static final int IDLE_TRIP_DRIFT = 100;
+    private static final double SECOND_NANOS = 1e9;
+
+    private double perSecond = LEAST_IDLE_PER_SECOND;
+    private long sent;
+    private long answered;
+
+    /** A round trip is over when all that had been sent at its start has been answered. */
+    private long sentBeforeTrip;
+
+    private long tripStartNanos;
+    private long roundTripNanos;
+    private boolean tripHasRequests;
+    /** The shortest round trip. It grows only while the window is not full, or a standing queue would pass for distance. */
+    private long idleTripNanos;
+
+    private long sampleStartNanos;
+    private long answeredBeforeSample;
+    private boolean wasFull;
+    private boolean stalled;
+    private long polledNanos;
+    private long longCycleNanos;
+
+    Window(long nowNanos) {
+        tripStartNanos = sampleStartNanos = polledNanos = nowNanos;
+    }
+
+    /** The desk's own cycle is no queue that a smaller window could shorten. */
+    int size(long queueNanos) {
+        return Math.max(SMALLEST, INCREMENT + answersIn(Math.max(idleTripNanos, longCycleNanos) + queueNanos));
+    }
+
+    int answersIn(long nanos) {
+        return (int) (perSecond * nanos / SECOND_NANOS);
+    }
+
+    int inFlight() {
+        return (int) (sent - answered);
+    }
+
+    long answered() {
+        return answered;
+    }
+
+    void onSent() {
+        sent++;
+    }
+
+    void onAnswered(int requests) {
+        answered += requests;
+    }
+
+    void onFull() {
+        wasFull = true;
+    }
+
+    /** A stall says nothing of what the venue will do after it. */
+    void onStall() {
+        stalled = true;
+    }
+
+    boolean isStalled() {
+        return stalled;
+    }
+
+    void poll(long nowNanos) {
+        long cycleNanos = Math.min(nowNanos - polledNanos, LONGEST_IDLE_TRIP_NANOS);
+        longCycleNanos = Math.max(cycleNanos, longCycleNanos - cycleNanos / 2);
+        polledNanos = nowNanos;
+        if (answered < sentBeforeTrip) {
+            return;
+        }
+        roundTripNanos = nowNanos - tripStartNanos;
+        idleTripNanos = tripHasRequests ? Math.min(idleTripNanos, roundTripNanos) : idleTripNanos;
+        if (tripHasRequests && !wasFull && !stalled) {
+            idleTripNanos = Math.min(LONGEST_IDLE_TRIP_NANOS, idleTripNanos + roundTripNanos / IDLE_TRIP_DRIFT);
+        }
+        tripHasRequests = sent > answered;
+        tripStartNanos = nowNanos;
+        sentBeforeTrip = sent;
+        if (nowNanos - sampleStartNanos >= SHORTEST_SAMPLE_NANOS) {
+            measure(nowNanos - sampleStartNanos);
+            sampleStartNanos = nowNanos;
+        }
+    }
+
+    private void measure(long sampleNanos) {
+        double shown = (answered - answeredBeforeSample) * SECOND_NANOS / sampleNanos;
+        boolean atCapacity = wasFull || roundTripNanos > idleTripNanos + QUEUE_NANOS;
+        double estimate = atCapacity ? shown : Math.max(LEAST_IDLE_PER_SECOND, HEADROOM * shown);
+        long memoryNanos = atCapacity || estimate > perSecond ? MEMORY_NANOS : IDLE_MEMORY_NANOS;
+        if (!stalled) {
+            // A pause is one round trip, so it can do no more than halve the figure.
+            perSecond += (estimate - perSecond) * Math.min(estimate > perSecond ? 1 : 0.5, (double) sampleNanos / memoryNanos);
+        }
+        answeredBeforeSample = answered;
+        wasFull = stalled = false;
+    }
+
+    /** The last one, or the present one so far if that is longer. */
+    long roundTripNanos(long nowNanos) {
+        return Math.max(roundTripNanos, nowNanos - tripStartNanos);
+    }
+}

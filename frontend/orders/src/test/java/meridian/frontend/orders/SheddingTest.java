@@ -1,0 +1,109 @@
+package meridian.frontend.orders;
+
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static meridian.frontend.orders.SteppedVenue.BOB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import meridian.client.Response;
+import meridian.delivery.orders.Waste;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.RejectedEncoder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Exactly what is shed or refused, and when. A close that reaches this spot book is rejected with {@code InvalidField}. */
+class SheddingTest {
+    private final SteppedVenue venue = new SteppedVenue();
+
+    @ParameterizedTest
+    @CsvSource({"980, false", "1010, true"})
+    void anOrderIsShedOnlyAfterASecond(int outageMillis, boolean shed) {
+        BareClient alice = waitingBehindAFlood();
+        alice.orders(1, 1);
+
+        endOutageAfter(outageMillis);
+
+        assertThat(reasons(alice)).isEqualTo(shed ? List.of(RejectReason.Overloaded) : List.of());
+        assertThat(alice.outcomes()).hasSize(1);
+    }
+
+    @Test
+    void andNotEvenThenIfTheVenueWouldBeLeftIdle() {
+        venue.setSocketBytes(1 << 20);
+        BareClient alice = BareClient.loggedIn(venue, 1, ALICE, 0);
+        venue.runMillis(1_000);
+        venue.quorum = false;
+        alice.orders(1, 2_000);
+        venue.runMillis(10);
+        assertThat(venue.frontEnd(1).gauge("sessions_held")).isOne();
+
+        endOutageAfter(1_200);
+
+        assertThat(reasons(alice)).isEmpty();
+        assertThat(alice.outcomes()).hasSize(2_000);
+    }
+
+    @Test
+    void aSessionsFirstSixteenClosesAreNotShed() {
+        BareClient alice = waitingBehindAFlood();
+        alice.orders(1, 1);
+        LongStream.rangeClosed(2, 18).forEach(id -> alice.request(Messages.close(id)));
+
+        endOutageAfter(1_200);
+
+        List<RejectReason> reasons = reasons(alice);
+        assertThat(reasons).hasSize(18).startsWith(RejectReason.Overloaded).endsWith(RejectReason.Overloaded);
+        assertThat(reasons.subList(1, 17)).containsOnly(RejectReason.InvalidField);
+    }
+
+    @Test
+    void norRefusedByTheLibraryButTheirDeadlinesApply() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        for (int outage = 1; outage <= 2; outage++) {
+            venue.quorum = false;
+            alice.order();
+            venue.runMillis(1_300);
+
+            assertThat(alice.offerOrder()).isZero();
+            assertThat(IntStream.range(0, 20).filter(close -> alice.offer(Messages.close(0)) != 0)).hasSize(16);
+
+            endOutageAfter(2_000);
+            assertThat(alice.count(RejectReason.DeadlinePassed)).isEqualTo(17L * outage);
+        }
+    }
+
+    @Test
+    void aCloseThatDoesNotReduceIsWaste() {
+        var rejection = Messages.of(new RejectedEncoder(), rejected -> rejected.reason(RejectReason.WouldNotReduce));
+
+        assertThat(Waste.isRefusal(RejectedEncoder.TEMPLATE_ID, rejection, 0)).isTrue();
+    }
+
+    private BareClient waitingBehindAFlood() {
+        venue.setSocketBytes(1 << 20);
+        BareClient alice = BareClient.loggedIn(venue, 1, ALICE, 0);
+        BareClient flooder = BareClient.loggedIn(venue, 1, BOB, 0);
+        venue.runMillis(1_000);
+        venue.quorum = false;
+        flooder.orders(1, 10_000);
+        venue.runMillis(5);
+        return alice;
+    }
+
+    private void endOutageAfter(int millis) {
+        venue.runMillis(millis);
+        venue.quorum = true;
+        venue.runMillis(100);
+    }
+
+    private static List<RejectReason> reasons(BareClient client) {
+        return client.responses.stream()
+                .filter(Response.Rejected.class::isInstance)
+                .map(response -> ((Response.Rejected) response).reason())
+                .toList();
+    }
+}
