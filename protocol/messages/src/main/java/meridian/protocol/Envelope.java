@@ -3,11 +3,11 @@ package meridian.protocol;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import meridian.protocol.sbe.CancelOrderDecoder;
-import meridian.protocol.sbe.MassCancelDecoder;
-import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;

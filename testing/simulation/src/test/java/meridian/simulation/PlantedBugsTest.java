@@ -116,11 +116,7 @@ class PlantedBugsTest {
                 "",
                 "two witnesses"),
         IN_FLIGHT_LEAKS(
-                "frontend/orders",
-                "frontend/orders/RequestFlow",
-                "release(inFlight);",
-                "",
-                "requests_in_flight");
+                "frontend/orders", "frontend/orders/RequestFlow", "release(inFlight);", "", "requests_in_flight");
 
         private final Path source;
         private final String right;

@@ -66,8 +66,7 @@ final class Waits {
         boolean mayBeShed = false;
         for (FrontEnd frontEnd : frontEnds.values()) {
             Long sentNanos = frontEnd.waiting.remove(request);
-            mayBeShed |=
-                    sentNanos != null && millisSince(sentNanos) >= SHED_AFTER_MILLIS;
+            mayBeShed |= sentNanos != null && millisSince(sentNanos) >= SHED_AFTER_MILLIS;
         }
         long waitMillis = millisSince(made.nanos());
         Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + response;

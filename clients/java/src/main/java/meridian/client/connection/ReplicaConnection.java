@@ -146,7 +146,7 @@ public abstract class ReplicaConnection implements Duty {
     public final void moveOn(String reason) {
         if (link != null) {
             disconnect();
-            connectAtNanos = cycleAtNanos + (rota.failed() == 0 ? 0 : backoff.next());
+            connectAtNanos = cycleAtNanos + (rota.failed() ? backoff.next() : 0);
             listener.onDisconnected(replica, reason);
         }
     }

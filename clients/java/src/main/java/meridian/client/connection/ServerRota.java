@@ -1,7 +1,5 @@
 package meridian.client.connection;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,8 +9,6 @@ import java.util.SplittableRandom;
 
 /** Which server to try next, and when. Each session has its own order, so a dead server's sessions scatter evenly. */
 public final class ServerRota {
-    private static final long REST_NANOS = MILLISECONDS.toNanos(100);
-
     private final List<InetSocketAddress> servers;
     private int next;
     private int failuresInARow;
@@ -46,8 +42,8 @@ public final class ServerRota {
         failuresInARow = 0;
     }
 
-    /** Returns how long to wait: not at all until every server has been tried. */
-    public long failed() {
-        return ++failuresInARow % (servers.size() + 1) == 0 ? REST_NANOS : 0;
+    /** Returns whether to rest, which is once every server has been tried. */
+    public boolean failed() {
+        return ++failuresInARow % (servers.size() + 1) == 0;
     }
 }

@@ -29,7 +29,6 @@ final class GatewayConnection implements LinkHandler {
     private final Clock clock;
     private final InetSocketAddress gateway;
     private final Link link;
-    private final boolean encrypted;
 
     private LoginRequest login; // None while scouting.
     private boolean open;
@@ -52,7 +51,6 @@ final class GatewayConnection implements LinkHandler {
         this.session = session;
         this.clock = clock;
         this.gateway = gateway;
-        encrypted = network.isEncrypted();
         heardNanos = reassuredNanos = clock.nanoTime();
         link = network.connect(gateway, Wire.SOUP, this);
     }
@@ -158,10 +156,10 @@ final class GatewayConnection implements LinkHandler {
         return Math.max(0, Math.min(untilOwnNanos, heardNanos + IDLE_PATIENCE_NANOS - nowNanos));
     }
 
-    /** Under TLS, heartbeats also keep a scout, or a login that has to wait, and so save a handshake. */
+    /** Heartbeats also keep a scout, or under TLS a login that has to wait, so that an outage makes nobody connect again. */
     void keepAlive(long nowNanos) {
         long intervalNanos = login == null ? OrderEntry.STANDBY_HEARTBEAT_NANOS : Soup.HEARTBEAT_NANOS;
-        if ((accepted || (encrypted && open)) && nowNanos - sentNanos > intervalNanos) {
+        if (open && nowNanos - sentNanos > intervalNanos) {
             if (login == null && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
                 end("it no longer answers");
                 return;

@@ -7,13 +7,19 @@ import meridian.protocol.soup.OrderEntry;
 /**
  * How far a session may run ahead of its outcomes. Every request that has an ID costs the venue a record, even if it is rejected, so only
  * the client can stop a backlog from growing. The window is a length of time: all sessions together then have at most that much of their
- * traffic unanswered, and a desk shortens it when that is more than the venue is measured to answer in a second.
+ * traffic unanswered, and a desk shortens it when that is more than the venue can answer in time.
  */
 final class OrderWindow {
-    /** A desk says so only while shedding does not keep up, or a second of its work is waiting, so whatever is refused leaves the venue no less to do. */
+    /** A desk says so only while much work is waiting, so whatever is refused leaves the venue no less to do. */
     private static final long IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(2_000);
+
+    private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
+    private static final long GROWTH_NANOS = MILLISECONDS.toNanos(250);
+
+    /** The shortest wait since outcomes became slow, or 0 if they are not. */
+    private long leastSlowNanos;
 
     private long overloadedNanos;
     private long readingSinceNanos;
@@ -27,6 +33,18 @@ final class OrderWindow {
 
     void onOverload(long nowNanos) {
         overloadedNanos = nowNanos;
+    }
+
+    /** No desk can see a queue on the way to its clients. After a failover waits get shorter, so those that keep growing are an overload. */
+    void onOutcome(long madeNanos, long stallNanos, long nowNanos) {
+        long waitedNanos = Math.min(nowNanos - readingSinceNanos, runningNanos(madeNanos, nowNanos) - stallNanos);
+        if (waitedNanos < SLOW_NANOS) {
+            leastSlowNanos = 0;
+        } else if (leastSlowNanos == 0 || waitedNanos < leastSlowNanos) {
+            leastSlowNanos = waitedNanos;
+        } else if (waitedNanos - leastSlowNanos > GROWTH_NANOS) {
+            overloadedNanos = nowNanos;
+        }
     }
 
     /** Time for which the client left its outcomes unread says nothing about the venue. */

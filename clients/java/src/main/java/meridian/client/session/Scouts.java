@@ -19,11 +19,11 @@ final class Scouts {
     private static final long SHORTEST_REST_NANOS = MILLISECONDS.toNanos(100);
     private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(500);
 
-    /** In a long outage there can be more scouts than places, and each that comes back displaces another. */
-    private static final long CROWDED_REST_NANOS = MILLISECONDS.toNanos(10_000);
+    /** Enough to get past the other gateways of a zone that has been lost. */
+    private static final int QUICK_SCOUTS = 3;
 
-    /** Under TLS. An answer that is no better suggests that the trouble is everybody's, and everybody's handshakes would add to it. */
-    private static final long SPREAD_NANOS = MILLISECONDS.toNanos(10_000);
+    /** After those the trouble is likely to be everybody's, and everybody's scouts would add to it. */
+    private static final long SPREAD_NANOS = MILLISECONDS.toNanos(20_000);
 
     /** What a scout has found out about its gateway, from the worst to the best. */
     enum Report {
@@ -47,12 +47,15 @@ final class Scouts {
     private final List<Post> posts = new ArrayList<>();
     private final Function<InetSocketAddress, GatewayConnection> dial;
     private final SplittableRandom jitter;
-    private final long startNanos;
-    private final boolean encrypted;
-    /** Where in the spread this session comes, from 0 to 1. */
-    private final double turn;
+    private final int answersWanted;
+
+    private int opened;
+    /** Where there are more scouts than places, each that comes back displaces another. */
+    private int crowdedOut;
 
     private long openedNanos;
+    /** How long it waits between scouts once it is in no hurry. */
+    private long spreadNanos;
 
     /** @param gateways in the order in which to try them */
     Scouts(
@@ -61,19 +64,19 @@ final class Scouts {
             int sessionId,
             boolean encrypted,
             long nowNanos) {
-        this.encrypted = encrypted;
+        answersWanted = encrypted ? 1 : 2; // Under TLS a second opinion costs a handshake.
         this.dial = dial;
-        startNanos = nowNanos;
+        openedNanos = nowNanos;
         gateways.forEach(gateway -> posts.add(new Post(gateway, nowNanos)));
         jitter = new SplittableRandom(nowNanos + sessionId);
-        turn = encrypted ? jitter.nextDouble() : 0;
+        spreadNanos = jitter.nextLong(SPREAD_NANOS / 2);
     }
 
     /** @param standby may be null */
     void beginWith(GatewayConnection standby) {
         for (Post post : posts) {
             if (standby != null && post.gateway.equals(standby.gateway())) {
-                openedNanos = startNanos;
+                opened++;
                 post.scout = standby;
                 standby.askAgain();
                 return;
@@ -91,15 +94,16 @@ final class Scouts {
                 post.scout.keepAlive(nowNanos);
             }
         }
-        long pauseNanos = encrypted
-                ? HEAD_START_NANOS * unanswered + (long) (turn * SPREAD_NANOS * answered * answered)
-                : HEAD_START_NANOS * Math.min(unanswered, 1);
+        boolean hasEnough = answered >= (opened < QUICK_SCOUTS ? answersWanted : 1) || unanswered >= QUICK_SCOUTS;
+        long pauseNanos =
+                hasEnough ? spreadNanos * Math.max(1, answered * answered) : HEAD_START_NANOS * Math.min(unanswered, 1);
         if (pauseNanos > 0 && nowNanos - openedNanos < pauseNanos) {
             return;
         }
         for (Post post : posts) {
             if (post.scout == null && nowNanos - post.dueNanos >= 0) {
                 openedNanos = nowNanos;
+                spreadNanos = opened++ == 0 ? spreadNanos : jitter.nextLong(SPREAD_NANOS / 4, SPREAD_NANOS);
                 post.scout = dial.apply(post.gateway);
                 return;
             }
@@ -128,7 +132,7 @@ final class Scouts {
         for (Post post : posts) {
             if (post.scout == ended) {
                 post.scout = null;
-                long extraNanos = ended.wasCrowdedOut() ? Math.min(nowNanos - startNanos, CROWDED_REST_NANOS) : 0;
+                long extraNanos = ended.wasCrowdedOut() ? ++crowdedOut * SPREAD_NANOS : 0;
                 post.dueNanos = nowNanos + jitter.nextLong(SHORTEST_REST_NANOS, LONGEST_REST_NANOS + extraNanos);
             }
         }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
 import meridian.client.SessionConfig;
+import meridian.client.connection.Backoff;
 import meridian.client.connection.ServerRota;
 import meridian.client.session.Scouts.Report;
 import meridian.platform.Clock;
@@ -41,7 +42,9 @@ public final class Session implements Duty {
     private final RequestPool pool;
     private final Unanswered unanswered = new Unanswered();
     private final Rivalry rivalry = new Rivalry();
+    private final SilentMoves silentMoves = new SilentMoves();
     private final ServerRota rota;
+    private final Backoff backoff;
     private final Standby standby;
     private final OrderWindow window;
 
@@ -88,6 +91,7 @@ public final class Session implements Duty {
         nextResponse = config.firstResponse();
         timeline = config.timeline();
         connectNanos = cycleNanos = clock.nanoTime();
+        backoff = new Backoff(cycleNanos * 31 + config.sessionId());
         window = new OrderWindow(cycleNanos);
     }
 
@@ -250,7 +254,7 @@ public final class Session implements Duty {
      * and add a login to the load. So the connection is kept until another gateway has shown itself to be better.
      */
     private void reviewGateway(long nowNanos) {
-        if (connection.overdueNanos(nowNanos) <= 0 && !connection.saysToAskOthers()) {
+        if (overdueNanos(nowNanos) <= 0 && !connection.saysToAskOthers()) {
             dismissScouts();
             if (ready && keepsAStandby()) {
                 standby.poll(connection.gateway(), network, nowNanos);
@@ -277,12 +281,13 @@ public final class Session implements Duty {
         if (best == null) {
             return false;
         }
-        long overdueNanos = connection.overdueNanos(nowNanos);
+        long overdueNanos = overdueNanos(nowNanos);
         // In time, even a slow gateway is better than a silent one.
         Report needed = overdueNanos + OrderEntry.PATIENCE_NANOS / 2 >= best.offeredNanos()
                 ? Report.GIVES_OUTCOMES
                 : Report.PROMPT;
         if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
+            silentMoves.onMove(nowNanos);
             connection.endForSilence(nowNanos);
         } else if (connection.saysToLeaveFor(best)) {
             connection.end("it is in trouble, and another gateway is better");
@@ -290,6 +295,10 @@ public final class Session implements Duty {
             return false;
         }
         return true;
+    }
+
+    private long overdueNanos(long nowNanos) {
+        return connection.overdueNanos(nowNanos) - silentMoves.extraPatienceNanos(nowNanos);
     }
 
     private void dismissScouts() {
@@ -359,6 +368,7 @@ public final class Session implements Duty {
                 return;
             }
             venueTime.stampedAfter(stampNanos, request.madeNanos);
+            window.onOutcome(request.madeNanos, excusedNanos(nowNanos), nowNanos);
             sendFromBacklog(nowNanos);
             pool.giveBack(request);
         }
@@ -409,6 +419,7 @@ public final class Session implements Duty {
         unanswered.forEachInWindow(this::resend);
         ready = true;
         rota.succeeded();
+        backoff.reset();
         connection.pauseReading(paused);
     }
 
@@ -445,7 +456,7 @@ public final class Session implements Duty {
             }
             return;
         }
-        connectNanos = cycleNanos + rota.failed();
+        connectNanos = cycleNanos + (rota.failed() ? backoff.next() : 0);
         GatewayConnection successor = scouts == null ? standby.take() : scouts.takeBest();
         dismissScouts();
         connection = null;

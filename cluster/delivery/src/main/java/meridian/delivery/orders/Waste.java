@@ -40,7 +40,7 @@ public final class Waste {
             RejectReason.AccountBlocked,
             RejectReason.Malformed,
             RejectReason.UnknownRequest,
- RejectReason.WouldNotReduce);
+            RejectReason.WouldNotReduce);
 
     private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 

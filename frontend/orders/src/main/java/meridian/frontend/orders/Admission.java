@@ -79,11 +79,14 @@ final class Admission {
 
     /** @param reserve how far this request may overdraw the window. With any, it also passes those who wait */
     boolean mayGoAtOnce(int reserve) {
-        return reserve > 0 ? window.inFlight() < size + reserve : waitingSessions() == 0 && hasRoom() && !waitsForRisk();
+        return reserve > 0
+                ? window.inFlight() < size + reserve
+                : waitingSessions() == 0 && hasRoom() && !waitsForRisk();
     }
 
     void awaitFairTurn(Place place) {
-        fairShare = Math.nextUp(fairShare); // So that those who have had nothing are served in the order in which they came.
+        fairShare = Math.nextUp(
+                fairShare); // So that those who have had nothing are served in the order in which they came.
         byShare.add(place);
     }
 
@@ -98,7 +101,9 @@ final class Admission {
      * @param lastOrderNanos when the session's newest order was read
      */
     boolean sheds(long readNanos, long lastOrderNanos, long nowNanos) {
-        boolean ignoresWarning = overloaded && lastOrderNanos - readNanos >= OVERDUE_NANOS && lastOrderNanos - overloadedSinceNanos >= WARNING_NANOS;
+        boolean ignoresWarning = overloaded
+                && lastOrderNanos - readNanos >= OVERDUE_NANOS
+                && lastOrderNanos - overloadedSinceNanos >= WARNING_NANOS;
         return (nowNanos - readNanos >= SHED_NANOS || ignoresWarning) && unanswered > size;
     }
 
@@ -107,7 +112,9 @@ final class Admission {
         window.poll(nowNanos);
         long oldestNanos = byAge.isEmpty() ? 0 : nowNanos - byAge.element().owedSinceNanos();
         // A desk whose requests are older puts up with a longer queue, to which the other desks then yield.
-        double haste = window.isStalled() ? 0 : Math.max(0, Math.min(MOST_HASTE, (double) (oldestNanos - URGENT_NANOS) / HASTE_NANOS));
+        double haste = window.isStalled()
+                ? 0
+                : Math.max(0, Math.min(MOST_HASTE, (double) (oldestNanos - URGENT_NANOS) / HASTE_NANOS));
         size = window.size((long) (Window.QUEUE_NANOS * (1 + haste)));
         sizeWithRisk = size + window.answersIn(RISK_ALLOWANCE_NANOS);
         giveTurns(oldestNanos > URGENT_NANOS ? LARGER_PART : 1 - LARGER_PART);

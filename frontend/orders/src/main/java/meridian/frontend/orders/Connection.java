@@ -19,7 +19,7 @@ final class Connection {
     /** In units of 64 bytes. A client that waits for its login sends one heartbeat a second. */
     private static final int MOST_EARLY_CHATTER = 64;
 
-    /** A login, or a scout under TLS, may wait for long, so that is its allowance for each such period. */
+    /** A login, or a scout, may wait for long, so that is its allowance for each such period. */
     private static final long CHATTER_PERIOD_NANOS = SECONDS.toNanos(5);
 
     private static final int MOST_CHATTER_OF_A_STANDBY = 4;
@@ -128,7 +128,7 @@ final class Connection {
 
     /** It need not log in, and stays for as long as it sends heartbeats. */
     private boolean isKeptScout() {
-        return connections.areEncrypted() && toldScout != null && !loginRequested;
+        return toldScout != null && !loginRequested;
     }
 
     private void answerScout() {

@@ -41,7 +41,7 @@ final class Connections {
     /** Those of them that have sent no Login Request. */
     private final WaitingRoom<Object, Connection> anonymous;
 
-    /** Under TLS, scouts that seldom speak. They have only places that nobody else wants. */
+    /** Scouts that seldom speak. They have only places that nobody else wants. */
     private final WaitingRoom<Object, Connection> standbys;
 
     private final HomeAddresses homes;

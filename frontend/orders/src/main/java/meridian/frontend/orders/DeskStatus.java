@@ -32,10 +32,7 @@ final class DeskStatus {
         admin.gauge("connections", "Client connections, logged in or not", sum(desks, desk -> desk.connections));
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
         admin.gauge("sessions_held", "Sessions whose requests wait for a turn", sum(desks, desk -> desk.held));
-        admin.gauge(
-                "credits",
-                "How many requests may be in flight",
-                sum(desks, desk -> desk.credits));
+        admin.gauge("credits", "How many requests may be in flight", sum(desks, desk -> desk.credits));
         admin.gauge(
                 "risk_behind",
                 "1 while the risk replicas are so far behind that they limit how many orders are admitted",
@@ -44,7 +41,8 @@ final class DeskStatus {
                 "orders_shed",
                 "Orders that waited too long for a turn, and were rejected",
                 sum(desks, desk -> desk.shed));
-        admin.counter("overload_warnings", "Notices that told a session to send less", sum(desks, desk -> desk.warnings));
+        admin.counter(
+                "overload_warnings", "Notices that told a session to send less", sum(desks, desk -> desk.warnings));
         admin.counter("requests", "Requests offered to the sequence", sum(desks, desk -> desk.requests));
         for (Code code : Code.values()) {
             if (code.closes()) {

@@ -147,7 +147,9 @@ final class Health {
 
     /** It has lately been quick to give outcomes, so it has room for another's clients. */
     boolean isPrompt() {
-        return works && nowNanos - slowNanos > LASTING_NANOS && !intake.admission().clientsHoldBack(nowNanos);
+        return works
+                && nowNanos - slowNanos > LASTING_NANOS
+                && !intake.admission().clientsHoldBack(nowNanos);
     }
 
     /** What scouts are told: about how long outcomes have lately taken, or 0 if there have been none to rely on. */

@@ -33,7 +33,6 @@ final class Intake {
 
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
 
-
     /** A front end runs no rules, so it stands in the way of none. */
     private static final short ALL_RULES = 255;
 

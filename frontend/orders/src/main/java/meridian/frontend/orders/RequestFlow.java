@@ -22,7 +22,6 @@ final class RequestFlow {
     private static final long WARNED_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long WARNING_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
 
-
     private static final int MOST_IN_FLIGHT = Miniature.size(4_096, 128);
 
     /** Overload makes round trips long, and the busiest session must not fall behind for that alone. */
@@ -274,7 +273,8 @@ final class RequestFlow {
     }
 
     private boolean maySend(boolean overdue) {
-        return inFlight < (overdue && !onProbation ? MOST_WHEN_OVERDUE : mostInFlight()) && waste <= Waste.UNITS_PER_PERIOD;
+        return inFlight < (overdue && !onProbation ? MOST_WHEN_OVERDUE : mostInFlight())
+                && waste <= Waste.UNITS_PER_PERIOD;
     }
 
     private int mostInFlight() {

@@ -121,7 +121,8 @@ final class Window {
         long memoryNanos = atCapacity || estimate > perSecond ? MEMORY_NANOS : IDLE_MEMORY_NANOS;
         if (!stalled) {
             // A pause is one round trip, so it can do no more than halve the figure.
-            perSecond += (estimate - perSecond) * Math.min(estimate > perSecond ? 1 : 0.5, (double) sampleNanos / memoryNanos);
+            perSecond += (estimate - perSecond)
+                    * Math.min(estimate > perSecond ? 1 : 0.5, (double) sampleNanos / memoryNanos);
         }
         answeredBeforeSample = answered;
         wasFull = stalled = false;

@@ -161,7 +161,9 @@ class BoundedWaitTest {
         venue.frontEnds().forEach(frontEnd -> frontEnd.cycleMillis = 50);
         crowd.trade(40, 3_000);
 
-        long shed = crowd.traders.stream().mapToLong(trader -> trader.count(RejectReason.Overloaded)).sum();
+        long shed = crowd.traders.stream()
+                .mapToLong(trader -> trader.count(RejectReason.Overloaded))
+                .sum();
         assertThat(shed + crowd.refusals()).isLessThan(10 * 3_000);
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }

@@ -69,7 +69,8 @@ class SheddingTest {
             venue.runMillis(1_300);
 
             assertThat(alice.offerOrder()).isZero();
-            assertThat(IntStream.range(0, 20).filter(close -> alice.offer(Messages.close(0)) != 0)).hasSize(16);
+            assertThat(IntStream.range(0, 20).filter(close -> alice.offer(Messages.close(0)) != 0))
+                    .hasSize(16);
 
             endOutageAfter(2_000);
             assertThat(alice.count(RejectReason.DeadlinePassed)).isEqualTo(17L * outage);

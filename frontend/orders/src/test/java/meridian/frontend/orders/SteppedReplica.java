@@ -28,7 +28,6 @@ import meridian.replica.output.AccessWarnings;
 import meridian.simulator.Host;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** A real gateway role and a real core, with a test in place of the process and the replica around them. */
 final class SteppedReplica extends SteppedNode implements ReplicaContext, History {

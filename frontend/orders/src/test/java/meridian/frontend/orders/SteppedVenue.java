@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.Comparator;
 import java.util.HashMap;
-import org.agrona.DirectBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import meridian.core.Core;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
@@ -39,6 +39,7 @@ import meridian.protocol.sbe.TimelineStartedEncoder;
 import meridian.simulator.Fabric;
 import meridian.simulator.Host;
 import meridian.simulator.SimulatedNetwork;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Three front ends, three gateway replicas, their clients and a clock, on the test's thread. Nothing happens except in {@link #runMillis}. */
@@ -62,6 +63,8 @@ final class SteppedVenue implements Clock {
     final ClusterConfig cluster;
     final boolean tls;
     boolean quorum = true;
+    /** If it is not null, clients that are made from now on share a link. It says when a frame that sets out for one of them arrives. */
+    LongSupplier clientsLink;
 
     private final Fabric fabric = new Fabric(this);
     private final List<SteppedFrontEnd> frontEnds = new ArrayList<>();

@@ -47,8 +47,14 @@ class TwiceCapacityTest {
                     .as("closes that reached the book, which is a spot book")
                     .isEqualTo(allCloses);
             marks.assertThat(worstMillis).as("the longest wait").isLessThan(2_000);
-            marks.assertThat(crowd.worstWaitMillis()).as("the longest wait afterwards").isLessThan(2 * usualMillis + 1);
-            marks.assertThat(crowd.traders.stream().filter(trader -> trader.logins > 1).count()).as("moves").isZero();
+            marks.assertThat(crowd.worstWaitMillis())
+                    .as("the longest wait afterwards")
+                    .isLessThan(2 * usualMillis + 1);
+            marks.assertThat(crowd.traders.stream()
+                            .filter(trader -> trader.logins > 1)
+                            .count())
+                    .as("moves")
+                    .isZero();
         });
     }
 

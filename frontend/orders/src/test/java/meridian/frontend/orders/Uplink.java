@@ -1,23 +1,31 @@
 package meridian.frontend.orders;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A client's way to the front ends. It counts the dials, and can make each take as long as a distant or queued handshake does. */
 final class Uplink implements ClientNetwork {
     long handshakeMillis;
     int dials;
+    private final LongSupplier narrowLink;
 
     private record Handshake(long dueNanos, Link link, LinkHandler handler) {}
 
+    private record Arrival(long dueNanos, Link link, LinkHandler handler, byte[] frame) {}
+
+    private final Queue<Arrival> arrivals = new ArrayDeque<>();
     private final ClientNetwork sockets;
     private final Clock clock;
     private final boolean tls;
@@ -26,6 +34,7 @@ final class Uplink implements ClientNetwork {
     Uplink(ClientNetwork sockets, SteppedVenue venue) {
         this.sockets = sockets;
         clock = venue;
+        narrowLink = venue.clientsLink;
         tls = venue.tls;
     }
 
@@ -37,7 +46,7 @@ final class Uplink implements ClientNetwork {
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
         dials++;
-        if (handshakeMillis == 0) {
+        if (handshakeMillis == 0 && narrowLink == null) {
             return sockets.connect(address, wire, handler);
         }
         return sockets.connect(address, wire, new LinkHandler() {
@@ -49,7 +58,13 @@ final class Uplink implements ClientNetwork {
 
             @Override
             public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-                handler.onFrame(link, frame, offset, length);
+                if (narrowLink == null) {
+                    handler.onFrame(link, frame, offset, length);
+                } else {
+                    byte[] copy = new byte[length];
+                    frame.getBytes(offset, copy);
+                    arrivals.add(new Arrival(narrowLink.getAsLong(), link, handler, copy));
+                }
             }
 
             @Override
@@ -67,7 +82,14 @@ final class Uplink implements ClientNetwork {
                 done.handler().onOpen(done.link());
             }
         }
-        return sockets.poll(0);
+        int work = sockets.poll(0);
+        while (!arrivals.isEmpty() && arrivals.element().dueNanos() <= clock.nanoTime()) {
+            Arrival arrival = arrivals.remove();
+            if (arrival.link().isOpen()) {
+                arrival.handler().onFrame(arrival.link(), new UnsafeBuffer(arrival.frame()), 0, arrival.frame().length);
+            }
+        }
+        return work;
     }
 
     @Override

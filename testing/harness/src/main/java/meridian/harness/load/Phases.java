@@ -119,7 +119,8 @@ final class Phases {
                 session.nextClientOrderId(),
                 schedule.kind(),
                 schedule.instrumentId(),
-                session.hasRoomForOrders(), session.hasRoomForCloses())) {
+                session.hasRoomForOrders(),
+                session.hasRoomForCloses())) {
             stopwatch.onSend(schedule.dueNanos(), nanos);
             floor.onRefused(session.trader(), schedule.dueNanos(), flow.wasClose(), nanos);
             return;

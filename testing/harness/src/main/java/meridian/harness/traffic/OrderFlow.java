@@ -132,7 +132,13 @@ public final class OrderFlow {
     }
 
     /** Returns false, and writes nothing, if what the trader wants to send is an order and there is no room for one. */
-    public boolean write(Trader trader, long clientOrderId, Kind intended, int instrumentId, boolean roomForOrders, boolean roomForCloses) {
+    public boolean write(
+            Trader trader,
+            long clientOrderId,
+            Kind intended,
+            int instrumentId,
+            boolean roomForOrders,
+            boolean roomForCloses) {
         Kind kind = holdingBookSize(intended, trader.openOrders.size() > 0);
         if (kind == Kind.CLOSE && trader.positions.size() == 0) {
             kind = Kind.IOC;
