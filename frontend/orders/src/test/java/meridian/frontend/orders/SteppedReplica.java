@@ -43,6 +43,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     final Host host;
     long appliedByRisk;
     boolean cutFromStream;
+    long haltedAt;
     long lagNanos;
     /** The lag is then its relay's, and so it seems current. */
     boolean relayIsLate;
@@ -229,6 +230,11 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     @Override
     public long appliedByRisk() {
         return appliedByRisk;
+    }
+
+    @Override
+    public long haltedAt() {
+        return haltedAt;
     }
 
     @Override
