@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import meridian.client.Order;
@@ -28,6 +30,9 @@ public final class SteadyClients {
     private static final int BTC_USD = 1;
     private static final int BTC = 2;
     private static final long FIRST_BITCOIN = 1000 * 100_000_000L;
+
+    private static final Set<String> SHED = Set.of("Overloaded", "DeadlinePassed");
+    private static final Map<String, Long> REJECTIONS = new ConcurrentHashMap<>();
 
     private static ClusterConfig cluster;
     private static Passwords passwords;
@@ -71,9 +76,10 @@ public final class SteadyClients {
         check("outcomes", one.outcomes + other.outcomes, orders - refused.get() + traders.size());
         check("both sides heard the same fills", one.fills.equals(other.fills), true);
         check("most orders traded", one.fills.size() > orders / 4, true);
+        check("only shedding in " + REJECTIONS, SHED.containsAll(REJECTIONS.keySet()), true);
         System.out.printf(
-                "all is well: %d ms was the longest wait, of %d orders; %d were refused and %d rejected%n",
-                longestNanos.get() / 1_000_000, orders, refused.get(), one.rejections + other.rejections);
+                "all is well: %d ms was the longest wait, of %d orders; %d were refused, and these rejected: %s%n",
+                longestNanos.get() / 1_000_000, orders, refused.get(), REJECTIONS);
         System.exit(0);
     }
 
@@ -93,7 +99,6 @@ public final class SteadyClients {
         final Map<Long, Long> fills = new HashMap<>();
         final TraderClient client;
         long outcomes;
-        long rejections;
         long bought;
 
         Trader(int id) {
@@ -110,7 +115,9 @@ public final class SteadyClients {
                 check("a fill is new", fills.put(fill.executionId(), fill.quantity()) == null, true);
                 bought += fill.side() == Side.Buy ? fill.quantity() : -fill.quantity();
             }
-            rejections += response instanceof Response.Rejected ? 1 : 0;
+            if (response instanceof Response.Rejected rejected) {
+                REJECTIONS.merge(rejected.reason().name(), 1L, Long::sum);
+            }
         }
 
         void finish() {
