@@ -1,17 +1,10 @@
 package meridian.frontend.orders;
+
 import static meridian.frontend.orders.BareClient.loggedIn;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.LongStream;
-import meridian.protocol.RecordKind;
-import meridian.protocol.sbe.DiskLevel;
-import meridian.protocol.sbe.DiskReportEncoder;
-import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.SessionKind;
-import meridian.protocol.sbe.SetRetentionEncoder;
+
 import meridian.protocol.soup.Notice.Code;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class HaltTest {
@@ -27,7 +20,9 @@ class HaltTest {
 
         alice.orders(1, 1);
         venue.runMillis(5_000);
-        assertThat(alice.codes()).containsSubsequence(Code.UNAVAILABLE, Code.HALTED).containsOnlyOnce(Code.HALTED);
+        assertThat(alice.codes())
+                .containsSubsequence(Code.UNAVAILABLE, Code.HALTED)
+                .containsOnlyOnce(Code.HALTED);
         assertThat(alice.outcomes()).isEmpty();
 
         venue.releaseReplicas();
