@@ -154,7 +154,7 @@ class MarginWatchTest implements Proposer {
 
     private void readAllThatChanged() {
         RankingPass pass = new RankingPass(looks, watch);
-        pass.begin();
+        pass.begin(nowNanos);
         assertThat(pass.step()).as("one slice is enough for so few accounts").isTrue();
     }
 

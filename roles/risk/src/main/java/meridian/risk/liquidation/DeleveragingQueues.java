@@ -1,10 +1,8 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import meridian.core.view.PositionView;
@@ -23,6 +21,8 @@ final class DeleveragingQueues {
     /** Sorting stops for the step after this many, so that queries and proposals are not held up. */
     private static final int HOLDERS_PER_STEP = 16_384;
 
+    private static final long REVALUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private record Kept(Ranking ranking, long madeAtNanos) {}
 
     private final Holdings holdings;
@@ -32,8 +32,7 @@ final class DeleveragingQueues {
     // Looks use these two as well as the role's thread.
     private final Map<BookSide, Kept> finished = new ConcurrentHashMap<>();
     private final Map<BookSide, Long> wantedSinceNanos = new ConcurrentHashMap<>();
-    private final Set<BookSide> rankedSinceReading = new HashSet<>();
-    private long readAtNanos;
+    private long revaluedAtNanos;
     private boolean reading;
 
     DeleveragingQueues(Holdings holdings, RankingPass pass) {
@@ -60,35 +59,34 @@ final class DeleveragingQueues {
 
     void step(long nowNanos) {
         finished.values().removeIf(kept -> nowNanos - kept.madeAtNanos() > KEEP_NANOS);
-        if (!reading && unsorted.isEmpty() && !wantedSinceNanos.isEmpty()) {
-            begin(nowNanos);
-        }
-        if (reading && pass.step()) {
-            reading = false;
-            readAtNanos = nowNanos;
-            rankedSinceReading.clear();
-            holdings.revalue();
+        if (unsorted.isEmpty() && !wantedSinceNanos.isEmpty() && hasRecentHoldings(nowNanos)) {
+            if (finished.isEmpty() || nowNanos - revaluedAtNanos >= REVALUE_NANOS) {
+                revaluedAtNanos = nowNanos;
+                holdings.revalue();
+            }
             unsorted.addAll(wantedSinceNanos.keySet());
         }
         for (int sorted = 0; sorted < HOLDERS_PER_STEP && !unsorted.isEmpty(); ) {
             BookSide side = unsorted.remove();
             Ranking ranking = holdings.rank(side, scratch);
             sorted += ranking.holders();
-            finished.put(side, new Kept(ranking, readAtNanos));
-            rankedSinceReading.add(side);
+            finished.put(side, new Kept(ranking, nowNanos));
             wantedSinceNanos.remove(side);
         }
     }
 
-    /** In a crash one side after another is wanted. A pass serves each once for a second, or passes would never pause. */
-    private void begin(long nowNanos) {
-        if (!rankedSinceReading.isEmpty() && nowNanos - readAtNanos < RENEW_NANOS) {
-            unsorted.addAll(wantedSinceNanos.keySet());
-            unsorted.removeAll(rankedSinceReading);
+    /** If not, it takes a step towards that. A ranking that is wanted again before its time has run out of holders, so others must be found. */
+    private boolean hasRecentHoldings(long nowNanos) {
+        if (!reading) {
+            boolean anySpent = wantedSinceNanos.keySet().stream()
+                    .map(finished::get)
+                    .anyMatch(kept -> kept != null && nowNanos - kept.madeAtNanos() <= RENEW_NANOS);
+            if (!anySpent && pass.stillServes(nowNanos)) {
+                return true;
+            }
+            pass.begin(nowNanos);
         }
-        reading = unsorted.isEmpty();
-        if (reading) {
-            pass.begin();
-        }
+        reading = !pass.step();
+        return !reading;
     }
 }

@@ -3,11 +3,17 @@ package meridian.risk.liquidation;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 
 /** Brings {@link Holdings} up to date for a ranking. It reads the accounts that have changed, a slice at a time. */
 final class RankingPass {
     private static final int ROWS_PER_SLICE = 4_096;
+    /** A pass serves for about twenty times as long as it takes of the core's thread, within these limits. */
+    private static final long SERVES_NANOS_PER_ROW = 4_000;
+
+    private static final long SHORTEST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Looks looks;
     private final MarginWatch watch;
@@ -18,13 +24,22 @@ final class RankingPass {
 
     private int slicesOnTheirWay;
     private boolean allRead;
+    private long beganNanos;
+    private long rowsRead;
 
     RankingPass(Looks looks, MarginWatch watch) {
         this.looks = looks;
         this.watch = watch;
     }
 
-    void begin() {
+    boolean stillServes(long nowNanos) {
+        long servesNanos = Math.min(LONGEST_NANOS, SHORTEST_NANOS + rowsRead * SERVES_NANOS_PER_ROW);
+        return allRead && nowNanos - beganNanos < servesNanos;
+    }
+
+    void begin(long nowNanos) {
+        beganNanos = nowNanos;
+        rowsRead = 0;
         accounts.clear();
         watch.addUnguardedTo(accounts);
         nextAccount = accounts.nextSetBit(0);
@@ -51,6 +66,7 @@ final class RankingPass {
     private void onSlice(Readings slice, boolean last) {
         slicesOnTheirWay--;
         allRead |= last;
+        rowsRead += slice.rows();
         watch.onReadings(slice);
         slice.clear();
         spareReadings.push(slice);

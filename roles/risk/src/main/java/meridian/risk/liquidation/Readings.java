@@ -1,5 +1,6 @@
 package meridian.risk.liquidation;
 
+import java.util.Arrays;
 import meridian.core.Core;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionVisitor;
@@ -8,7 +9,7 @@ import org.agrona.collections.LongArrayList;
 /** Carries some accounts' exact figures from a look to the role's thread. It is used again and again, so that it makes no garbage. */
 final class Readings {
     private static final int ACCOUNT_WORDS = 5;
-    private static final int POSITION_WORDS = 8;
+    private static final int POSITION_WORDS = 6;
 
     /** Its positions have the indexes from {@code first} up to, but without, {@code end}. */
     record Account(int id, long equity, long maintenance, long gross, int first, int end) {}
@@ -25,10 +26,12 @@ final class Readings {
 
     private final LongArrayList accounts = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
+    private final long[] marks = new long[Core.MAX_INSTRUMENT_ID + 1];
+    private final long[] fundingIndexes = new long[Core.MAX_INSTRUMENT_ID + 1];
     private final PositionVisitor addPosition = this::addPosition;
     private Core core;
 
-    /** For a look. */
+    /** For one look, after which it must be cleared. */
     void read(Core from, int accountId) {
         MarginView margin = from.margin(accountId);
         core = from;
@@ -48,8 +51,10 @@ final class Readings {
         positions.addLong(value);
         positions.addLong(unrealised);
         positions.addLong(hasOrders ? 1 : 0);
-        positions.addLong(core.markPrice(instrumentId));
-        positions.addLong(core.fundingIndex(instrumentId));
+        if (marks[instrumentId] == 0) {
+            marks[instrumentId] = core.markPrice(instrumentId);
+            fundingIndexes[instrumentId] = core.fundingIndex(instrumentId);
+        }
     }
 
     int accounts() {
@@ -74,19 +79,21 @@ final class Readings {
 
     Position position(int index) {
         int at = index * POSITION_WORDS;
+        int instrumentId = (int) positions.getLong(at);
         return new Position(
-                (int) positions.getLong(at),
+                instrumentId,
                 positions.getLong(at + 1),
                 positions.getLong(at + 2),
                 positions.getLong(at + 3),
                 positions.getLong(at + 4),
                 positions.getLong(at + 5) != 0,
-                positions.getLong(at + 6),
-                positions.getLong(at + 7));
+                marks[instrumentId],
+                fundingIndexes[instrumentId]);
     }
 
     void clear() {
         accounts.clear();
         positions.clear();
+        Arrays.fill(marks, 0);
     }
 }
