@@ -36,3 +36,19 @@ The role could move such rows aside by itself, as a relay does. But a test copy 
 ## Libraries
 
 SQLite was preferred to H2 for local clusters, since a command in another process can read its file while the role writes. Flyway applies the same first migration to both databases. PostgreSQL is fed by `COPY` on one connection, because the rows and the sequence number must share a transaction.
+
+## Speed
+
+One PostgreSQL process takes all the rows, and is 97% busy while the role catches up. Its processor time for 1.5 million fills of 40,000 accounts, one run each on a busy machine:
+
+| `COPY` | s |
+|---|---|
+| CSV, no index | 2.2 |
+| Binary, no index | 1.4 |
+| CSV, both indexes | 7.7 and 7.1 |
+| Binary, both indexes | 8.5 |
+| Binary, both indexes, each 50,000 sorted by account | 5.6 |
+
+The guess that parsing was the cost was wrong: the indexes take two thirds, and the binary format's gain is lost in the noise. So batches stay CSV, and are sorted. The floor without indexes is 1.5 µs a row. A whole crash takes 6.2 µs a row, as the indexes grow, which is 143,000 rows a second or about 75,000 records.
+
+The first run on real processes had a longest lag of 42 s, but proves less than it seems: that venue, laid out by `up` and without a warm-up, shed 63% of the requests and failed the benchmark, so there were only 14.3 million rows. Hence the tape in `experiments/history-work-off`.
