@@ -137,6 +137,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();
         }
+        state.footprint.countHoldings();
         state.venue.finishRecord();
         transcribedBytes += transcript.endRecord(sequence, stateHash());
     }

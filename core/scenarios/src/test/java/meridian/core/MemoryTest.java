@@ -12,6 +12,7 @@ import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.FundInsuranceEncoder;
+import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
@@ -141,6 +142,39 @@ class MemoryTest {
         }
 
         assertThat(stated.core.openOrders()).isEqualTo(1_000_000);
+    }
+
+    /** With 700 perpetuals, 300 spot books that each have a coin, 120,000 sessions, 500,000 positions and two million orders. */
+    @Test
+    void aMillionAccountsAndAThousandBooksFitAHeapOfEightGigabytes() {
+        Crowd target = new Crowd(700);
+        target.send.alive(Sender.NODE, 2, 7_600);
+        for (int coin = 2; coin <= 301; coin++) {
+            target.send.listAsset(coin, 0);
+            target.send.listing(699 + coin, InstrumentKind.Spot, coin, PRICE);
+            target.send.request(Sender.OPERATOR);
+        }
+        int[] sessions = IntStream.rangeClosed(1, 120_000)
+                .map(account -> target.open(account, 1_000_000))
+                .toArray();
+        for (int account = sessions.length + 1; account <= 999_999; account++) {
+            target.send.openAccount(account, 0, 100);
+            target.send.deposit(account, DOLLARS, 1_000);
+            target.send.deposit(account, 2 + account % 300, 1_000);
+        }
+        for (int each = 0; each < 500_000; each += 2) {
+            int buyer = each % sessions.length;
+            target.trade(sessions[buyer], sessions[buyer + 1], 1 + each % 699, 1, PRICE);
+        }
+        for (int each = 0; each < 2_000_000; each++) {
+            target.order(sessions[each % sessions.length], 1 + each % 500_000 % 699, Side.Buy, 1, PRICE - each % 5);
+        }
+
+        assertThat(target.core.instrument(1_000)).isNotNull();
+        assertThat(target.core.account(999_999).balances()).hasSize(2);
+        assertThat(target.core.openOrders()).isEqualTo(2_000_000);
+        assertThat(target.core.stateBytes()).isLessThan(target.core.footprintBytes());
+        assertThat(target.core.stateBytes()).isLessThan(1_500L << 20);
     }
 
     @Test

@@ -5,7 +5,7 @@ import static meridian.core.store.Invariant.invariant;
 import meridian.core.store.Column;
 import meridian.core.store.Layout;
 
-/** What an account owns of one asset. Once there, it is never removed. */
+/** What an account owns of one asset. Between records it exists while it is not 0, or is in the margin asset. */
 public final class Balance extends AccountCursor {
     private static final int WIDTH = 4;
     static final Layout LAYOUT = new Layout("balance", WIDTH);
@@ -48,5 +48,11 @@ public final class Balance extends AccountCursor {
 
     public void hold(long change) {
         invariant(add(HOLDS, change) >= 0, "we release only what we held");
+    }
+
+    void removeIfEmpty(Account account) {
+        if ((amount() | holds()) == 0 && id() > Assets.MARGIN_ASSET) {
+            remove(account, WIDTH);
+        }
     }
 }

@@ -13,6 +13,8 @@ public final class Balances extends AccountTable {
     /** By account. Most requests need this balance, and a cache line here serves sixteen accounts. */
     private final SummedSlabs marginRows;
 
+    private int inMarginAsset;
+
     Balances(
             Store store,
             Accounts accounts,
@@ -25,6 +27,11 @@ public final class Balances extends AccountTable {
         this.changed = changed;
         this.touchedAccounts = touchedAccounts;
         this.assets = assets;
+    }
+
+    /** How many there are outside the margin asset. */
+    int inOtherAssets() {
+        return count() - inMarginAsset;
     }
 
     public long balance(int account, int asset) {
@@ -41,7 +48,9 @@ public final class Balances extends AccountTable {
         if (asset == Assets.MARGIN_ASSET) {
             noteChange(account.id());
         }
-        return credit(asked, amount);
+        long balance = credit(asked, amount);
+        asked.removeIfEmpty(account);
+        return balance;
     }
 
     long credit(Balance balance, long amount) {
@@ -75,6 +84,7 @@ public final class Balances extends AccountTable {
         super.enter(account, asset, row);
         if (asset == Assets.MARGIN_ASSET) {
             marginRows.setInt(account.id(), row);
+            inMarginAsset++;
         }
     }
 }

@@ -9,21 +9,22 @@ import meridian.core.store.Layout;
  * so every replica refuses the same request. Rows are used again but never given back, so what counts is the most there have been.
  */
 public final class Footprint extends DenseTable {
-    /** With a price level and a path through the ladder to itself. */
+    /** With a page of levels and a path through the ladder to itself. */
     private static final long ORDER_BYTES = 650;
 
-    private static final long HOLDING_BYTES = 64;
+    /** A row of each kind, since neither can serve as the other, and an entry in the index. */
+    private static final long HOLDING_BYTES = 160;
     /** And as much again for one that has a text. */
     private static final long TRANSFER_BYTES = 96;
 
-    private static final long BALANCE_BYTES = 32;
-    private static final long ACCOUNT_ID_BYTES = 128;
+    /** Its balance in the margin asset, and the least that its indexes take. */
+    private static final long ACCOUNT_BYTES = 256;
+
+    private static final long ACCOUNT_ID_BYTES = 168;
     private static final long SESSION_ID_BYTES = 256;
-    /** A directory takes a slab for each asset or perpetual and this many accounts. */
-    private static final int ACCOUNTS_PER_SLAB = 32_768;
 
     private static final long SLAB_BYTES = 131_072;
-    /** For as many accounts: the directories' bit sets, and the rest of what each has whatever it does. */
+    /** For the tables that are only begun. Each asset and each perpetual adds one. */
     private static final long OTHER_SLABS = 96;
     /** With more room, a table could outgrow its row numbers. */
     private static final int LARGEST_HEAP_MEGABYTES = 32_768;
@@ -61,18 +62,26 @@ public final class Footprint extends DenseTable {
 
     /** Traders leave a sixteenth to the operator, or they could stop all withdrawals. Large accounts leave another to the small. */
     public boolean fitsOrder(boolean largeAccount, boolean mayRest, boolean newHolding) {
-        long more =
-                (mayRest && state.openOrders.count() >= get(checkUnlessTrusting(ROW), MOST_ORDERS) ? ORDER_BYTES : 0)
-                        + (newHolding && state.positions.count() >= get(checkUnlessTrusting(ROW), MOST_HOLDINGS)
-                                ? HOLDING_BYTES
-                                : 0);
+        long more = (mayRest && state.openOrders.count() >= get(checkUnlessTrusting(ROW), MOST_ORDERS)
+                        ? ORDER_BYTES
+                        : 0)
+                + (newHolding && holdings() >= get(checkUnlessTrusting(ROW), MOST_HOLDINGS) ? HOLDING_BYTES : 0);
         return more == 0 || bytes() + more <= room() * (largeAccount ? 14 : 15) / 16;
     }
 
-    /** For an order that has its holding, and is not yet on the book. */
-    public void countOrder(boolean mayRest) {
+    /** For an order that has its position, and is not yet on the book. */
+    public void countOrder(boolean mayRest, boolean mayBringBalance) {
         raise(MOST_ORDERS, mayRest ? state.openOrders.count() + 1 : 0);
-        raise(MOST_HOLDINGS, state.positions.count());
+        raise(MOST_HOLDINGS, holdings() + (mayBringBalance ? 1 : 0));
+    }
+
+    /** For the end of each record. */
+    public void countHoldings() {
+        raise(MOST_HOLDINGS, holdings());
+    }
+
+    private int holdings() {
+        return state.positions.count() + state.balances.inOtherAssets();
     }
 
     public boolean fitsTransfer(boolean hasText) {
@@ -128,8 +137,8 @@ public final class Footprint extends DenseTable {
         return ORDER_BYTES * get(ROW, MOST_ORDERS)
                 + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
                 + TRANSFER_BYTES * ((long) state.transfers.highestRow() + state.similarTransfers.highestRow())
-                + BALANCE_BYTES * accounts * assets
-                + SLAB_BYTES * slabs * (1 + accounts / ACCOUNTS_PER_SLAB)
+                + ACCOUNT_BYTES * accounts
+                + SLAB_BYTES * slabs
                 + ACCOUNT_ID_BYTES * state.accounts.highestRow()
                 + SESSION_ID_BYTES * state.sessions.highestRow();
     }

@@ -93,6 +93,8 @@ public final class Ticket {
         }
         if (instrument.isPerpetual()) {
             position.removeIfFlat(account);
+        } else {
+            held.removeIfEmpty(account);
         }
     }
 

@@ -1,6 +1,7 @@
 package meridian.core.trading;
 
 import meridian.core.state.Account;
+import meridian.core.state.Assets;
 import meridian.core.state.Books;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
@@ -75,7 +76,7 @@ public final class OrderEntry {
             return refusal;
         }
         ticket.create(side, price);
-        footprint.countOrder(Matching.mayRest(request.timeInForce()));
+        footprint.countOrder(Matching.mayRest(request.timeInForce()), mayBringBalance(instrument, side));
         ticket.order.setOrigin(ticket.session.id(), clientOrderId, request.timeInForce(), request.selfTradeRule());
         ticket.order.setConditions(request.reduceOnly() == Flag.Yes, request.displayQuantity());
         risk.reserve(ticket, request.quantity());
@@ -212,7 +213,7 @@ public final class OrderEntry {
         if (refusal == null && mayRest) {
             refusal = checkRoom(account, instrument, reduceOnly);
         }
-        boolean newHolding = instrument.isPerpetual() && !ticket.position.exists();
+        boolean newHolding = instrument.isPerpetual() ? !ticket.position.exists() : mayBringBalance(instrument, side);
         if (refusal == null && !footprint.fitsOrder(isLarge(account), mayRest, newHolding)) {
             refusal = RejectReason.VenueFull;
         }
@@ -242,6 +243,11 @@ public final class OrderEntry {
         }
         int places = isLarge(account) ? venue.capacity() * 3 / 4 : venue.capacity();
         return openOrders.count() < places ? null : RejectReason.VenueFull;
+    }
+
+    /** Whether the account has that balance already is not asked, since that would cost a cache miss. */
+    private static boolean mayBringBalance(Instrument instrument, Side side) {
+        return instrument.heldAsset(Sides.opposite(side)) != Assets.MARGIN_ASSET;
     }
 
     private static boolean isLarge(Account account) {

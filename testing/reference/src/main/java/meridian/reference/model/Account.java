@@ -12,6 +12,7 @@ final class Account {
     final int maxOpenOrders;
     final int maxIcebergs;
     final Positions perpetuals;
+    private final Memory memory;
     final ById<Funds> fundsByAsset = new ById<>();
     /** The funds in the margin asset. */
     final Funds collateral = funds(Numbers.MARGIN_ASSET);
@@ -33,6 +34,7 @@ final class Account {
     static final class Funds {
         long balance;
         long holds;
+        boolean countedAsHolding;
 
         long unheld() {
             return balance - holds;
@@ -41,6 +43,7 @@ final class Account {
 
     Account(int id, int clearingSessionId, int maxOpenOrders, int maxIcebergs, Venue venue) {
         perpetuals = new Positions(venue.priceLog);
+        this.memory = venue.memory;
         this.id = id;
         this.clearingSessionId = clearingSessionId;
         this.maxOpenOrders = maxOpenOrders;
@@ -64,6 +67,13 @@ final class Account {
             fundsByAsset.put(assetId, new Funds());
         }
         return fundsByAsset.get(assetId);
+    }
+
+    void change(int assetId, long balance, long holds) {
+        Funds funds = funds(assetId);
+        funds.balance += balance;
+        funds.holds += holds;
+        memory.recount(assetId, funds);
     }
 
     Position position(Instrument instrument) {

@@ -141,6 +141,7 @@ public final class Exchange implements RecordHandler {
                 outputs.rejected(session, rejection);
             }
         }
+        venue.memory.afterRecord();
         if (session == null || session.account == null) {
             venue.forgetTrust();
         }

@@ -27,12 +27,12 @@ final class Memory {
 
         long footprint() {
             return 650 * mostOrders
-                    + 64 * mostHoldings
+                    + 160 * mostHoldings
                     + 96 * transfers
                     + 96 * transferTexts
-                    + 32 * accounts * assets
-                    + 131_072 * (96 + assets + perpetuals) * (1 + accounts / 32_768)
-                    + 128 * highestAccountId
+                    + 256 * accounts
+                    + 131_072 * (96 + assets + perpetuals)
+                    + 168 * highestAccountId
                     + 256 * highestSessionId;
         }
 
@@ -86,7 +86,9 @@ final class Memory {
 
     /** The order must not yet be counted as open. */
     Consumer<Counts> accepting(Order order) {
-        boolean newHolding = order.instrument.perpetual && order.position.exposure() == 0;
+        boolean newHolding = order.instrument.perpetual
+                ? order.position.exposure() == 0
+                : order.gainedAssetId() != Numbers.MARGIN_ASSET;
         return next -> {
             next.mostOrders = Math.max(next.mostOrders, order.mayRest() ? venue.openOrders + 1 : 0);
             next.mostHoldings = Math.max(next.mostHoldings, holdings + (newHolding ? 1 : 0));
@@ -98,6 +100,17 @@ final class Memory {
         boolean holding = position.exposure() > 0;
         holdings += Boolean.compare(holding, position.countedAsHolding);
         position.countedAsHolding = holding;
+    }
+
+    /** Follows any change of a balance or its holds. */
+    void recount(int assetId, Account.Funds funds) {
+        boolean holding = assetId != Numbers.MARGIN_ASSET && (funds.balance != 0 || funds.holds != 0);
+        holdings += Boolean.compare(holding, funds.countedAsHolding);
+        funds.countedAsHolding = holding;
+    }
+
+    void afterRecord() {
+        counts.mostHoldings = Math.max(counts.mostHoldings, holdings);
     }
 
     private Counts after(Consumer<Counts> change) {

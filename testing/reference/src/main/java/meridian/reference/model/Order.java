@@ -125,11 +125,16 @@ final class Order {
         count(-1);
     }
 
+    /** Of a spot order. */
+    int gainedAssetId() {
+        return buys() ? instrument.base.id : instrument.quote.id;
+    }
+
     private void count(int sign) {
         if (session == null || open == 0) {
             return;
         }
-        account.funds(heldAssetId()).holds += sign * hold();
+        account.change(heldAssetId(), 0, sign * hold());
         if (!instrument.perpetual) {
             return;
         }

@@ -95,7 +95,7 @@ final class Venue {
     /** Every change to a balance goes through here. */
     void credit(Account account, int assetId, long amount) {
         negativeBalances -= Math.min(0, account.collateral.balance);
-        account.funds(assetId).balance += amount;
+        account.change(assetId, amount, 0);
         negativeBalances += Math.min(0, account.collateral.balance);
     }
 
