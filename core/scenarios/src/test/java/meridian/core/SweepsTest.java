@@ -21,7 +21,7 @@ import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 
-/** A client sends 1,000 orders at once that would each meet 1,000 others. Whoever comes next waits for all that do, up to 4 ms each. */
+/** A client sends 1,000 orders at once that would each meet 1,000 others. Whoever comes next waits for all that do, up to 3 ms each. */
 class SweepsTest {
     private final Exchange exchange = new Exchange(2);
     private final Trader maker = exchange.trader(SPOT, 1_000_000);
@@ -126,7 +126,7 @@ class SweepsTest {
     void hundredsOfAccountsLeaveOthersTheirTwoSeconds() {
         restAThousand();
         int walked = 0;
-        for (int each = 0; each < 400; each++) {
+        for (int each = 0; each < 534; each++) {
             walked += walks(exchange.trader(SPOT, 1_000_000), each < 3 ? 51 : 1);
         }
 
@@ -142,7 +142,7 @@ class SweepsTest {
         for (int order = 0; order < 1_000; order++) {
             seller.sells(1).at(100);
         }
-        for (int each = 0; each < 313; each++) {
+        for (int each = 0; each < 417; each++) {
             Trader walker = crowded.trader(SPOT, 1_000_000);
             walker.buys(1_001).with(TimeInForce.FillOrKill).at(100);
             walker.isRefused(RejectReason.WouldNotFill);

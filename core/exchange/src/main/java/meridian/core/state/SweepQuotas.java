@@ -11,13 +11,13 @@ import meridian.core.store.Store;
  */
 public final class SweepQuotas extends DenseTable {
     /** What eight meetings take on a crowded machine. */
-    private static final long WORK_NANOS_PER_UNIT = 32_000;
+    private static final long WORK_NANOS_PER_UNIT = 24_000;
     /** Well over that, so that one account cannot fill the venue. */
     private static final long PRICE_NANOS_PER_UNIT = 80_000;
 
     private static final long FREE_BACKLOG_NANOS = 500_000_000;
     /** The work of the longest sweep. So the price settles where each account that sweeps has about one in the backlog. */
-    private static final long BACKLOG_PER_RISE_NANOS = 4_000_000;
+    private static final long BACKLOG_PER_RISE_NANOS = 3_000_000;
 
     /** It leaves the rest of the two seconds to everything else. */
     private static final long LONGEST_BACKLOG_NANOS = 1_250_000_000;

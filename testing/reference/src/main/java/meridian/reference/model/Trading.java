@@ -224,10 +224,10 @@ final class Trading {
         session.spendOnMeetings(units, venue.nowNanos);
         if (units > 0) {
             long now = venue.nowNanos;
-            long times = 1 + Math.max(0, venue.dueNanos - now - Numbers.SECOND / 2) / 4_000_000;
+            long times = 1 + Math.max(0, venue.dueNanos - now - Numbers.SECOND / 2) / 3_000_000;
             venue.countIf(times > 1, Case.MEETINGS_DEARER);
             session.account.dueNanos = Math.max(session.account.dueNanos, now) + units * 80_000L * times;
-            venue.dueNanos = Math.max(venue.dueNanos, now) + units * 32_000L;
+            venue.dueNanos = Math.max(venue.dueNanos, now) + units * 24_000L;
         }
     }
 }
