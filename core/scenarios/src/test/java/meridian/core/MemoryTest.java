@@ -147,8 +147,12 @@ class MemoryTest {
     /** With 700 perpetuals, 300 spot books that each have a coin, 120,000 sessions, 500,000 positions and two million orders. */
     @Test
     void aMillionAccountsAndAThousandBooksFitAHeapOfEightGigabytes() {
-        Crowd target = new Crowd(700);
+        Crowd target = new Crowd(0);
         target.send.alive(Sender.NODE, 2, 7_600);
+        for (int book = 1; book <= 700; book++) {
+            target.send.listing(book, InstrumentKind.Perpetual, 0, PRICE).maxOpenInterest(100_000_000);
+            target.send.request(Sender.OPERATOR);
+        }
         for (int coin = 2; coin <= 301; coin++) {
             target.send.listAsset(coin, 0);
             target.send.listing(699 + coin, InstrumentKind.Spot, coin, PRICE);
