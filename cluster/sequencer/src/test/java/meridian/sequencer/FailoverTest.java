@@ -71,7 +71,8 @@ class FailoverTest {
 
                 cluster.await("their requests", () -> stranded.stream().allMatch(Trader::isAcknowledged));
             }
-            assertThat(cluster.status(unreachable).get("events").toString()).contains("cannot reach it");
+            // It says so once it has heard its successor, who may have served the traders by then.
+            cluster.await("it to say why", () -> cluster.status(unreachable).get("events").toString().contains("cannot reach it"));
         }
     }
 

@@ -374,7 +374,7 @@ public final class Consensus implements Duty {
         if (!voters.contains(self)) {
             throw new IOException("this sequencer is not a member");
         }
-        List<Report> heard = survey.reportsSince(clock.nanoTime() - FRESH_NANOS);
+        List<Report> heard = survey.awaitAnswers(MemberSteps.without(voters, List.of(self)));
         for (int member : voters) {
             if (member != self && heard.stream().noneMatch(peer -> peer.id() == member)) {
                 throw new IOException(

@@ -3,6 +3,7 @@ package meridian.sequencer.consensus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import meridian.platform.Clock;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
@@ -16,6 +17,9 @@ import org.agrona.collections.IntHashSet;
  * the choice of a new leader. The consensus thread asks; any thread may read.
  */
 final class Survey {
+    private static final long PATIENCE_NANOS = 5_000_000_000L;
+    private static final long LOOK_NANOS = 5_000_000;
+
     private final Peers peers;
     private final Clock clock;
     private final Map<Integer, Heard> newest = new ConcurrentHashMap<>();
@@ -75,6 +79,17 @@ final class Survey {
 
     List<Report> reportsSince(long askedNanos) {
         return since(askedNanos).stream().map(Heard::report).toList();
+    }
+
+    /** Blocks until these peers have answered a new question, or have had their time. Not for the consensus thread. */
+    List<Report> awaitAnswers(List<Integer> ids) {
+        long startNanos = clock.nanoTime();
+        List<Report> heard = reportsSince(startNanos);
+        while (!heard.stream().map(Report::id).toList().containsAll(ids) && clock.nanoTime() - startNanos < PATIENCE_NANOS) {
+            LockSupport.parkNanos(LOOK_NANOS);
+            heard = reportsSince(startNanos);
+        }
+        return heard;
     }
 
     /** The newest answers of the peers that have sent anything since that time, however long a question has been out. */

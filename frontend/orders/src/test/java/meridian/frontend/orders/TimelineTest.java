@@ -166,6 +166,7 @@ class TimelineTest {
 
         BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
         venue.runMillis(400);
+        assertThat(second.accepted).isTrue();
         second.request(orderMadeNow(1));
         venue.runMillis(400);
 
