@@ -72,7 +72,9 @@ class FailoverTest {
                 cluster.await("their requests", () -> stranded.stream().allMatch(Trader::isAcknowledged));
             }
             // It says so once it has heard its successor, who may have served the traders by then.
-            cluster.await("it to say why", () -> cluster.status(unreachable).get("events").toString().contains("cannot reach it"));
+            cluster.await(
+                    "it to say why",
+                    () -> cluster.status(unreachable).get("events").toString().contains("cannot reach it"));
         }
     }
 

@@ -85,7 +85,8 @@ final class Survey {
     List<Report> awaitAnswers(List<Integer> ids) {
         long startNanos = clock.nanoTime();
         List<Report> heard = reportsSince(startNanos);
-        while (!heard.stream().map(Report::id).toList().containsAll(ids) && clock.nanoTime() - startNanos < PATIENCE_NANOS) {
+        while (!heard.stream().map(Report::id).toList().containsAll(ids)
+                && clock.nanoTime() - startNanos < PATIENCE_NANOS) {
             LockSupport.parkNanos(LOOK_NANOS);
             heard = reportsSince(startNanos);
         }

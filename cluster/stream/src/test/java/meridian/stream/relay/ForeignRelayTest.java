@@ -58,6 +58,9 @@ class ForeignRelayTest {
             cluster.commit(4_000);
             cluster.awaitRelay("relay-2");
             cluster.awaitReplica();
+            assertThat(cluster.number("relay-1", "sequence"))
+                    .as("while it is cut off")
+                    .isEqualTo(1_000);
             cluster.beginTimelineAfter(1_000);
             cluster.partFromSequencers("relay-1");
 

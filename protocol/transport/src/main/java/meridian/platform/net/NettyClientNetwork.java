@@ -364,6 +364,10 @@ public class NettyClientNetwork implements ClientNetwork {
         }
     }
 
+    boolean isIsolated() {
+        return isolated.getAsBoolean();
+    }
+
     boolean holdsBack(FramedLink link) {
         if (closed || !isolated.getAsBoolean()) {
             return closed;

@@ -111,6 +111,9 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
 
     @Override
     public void handle(IoRegistration from, IoEvent event) {
+        if (network.isIsolated()) {
+            return; // It began while this poll was waiting. The event comes again afterwards.
+        }
         int events = ((EpollIoEvent) event).ops().value();
         try {
             if (connectTimeout != null) {
