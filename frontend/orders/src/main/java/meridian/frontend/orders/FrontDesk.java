@@ -139,8 +139,10 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     @Override
     public long idleNanos() {
-        long stepNanos = intake.inFlight() == 0 ? connections.idleStepNanos() : Connections.STEP_NANOS;
-        return Math.max(0, Math.min(stepNanos, intake.nanosUntilSend(connections.nowNanos())));
+        if (intake.hasUnsent()) {
+            return 0;
+        }
+        return intake.inFlight() == 0 ? connections.idleStepNanos() : Connections.STEP_NANOS;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,8 +20,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The desk's way into the sequence. */
 final class Intake {
-    /** A write for every request would cost the leader more than the requests do. */
-    private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(300);
 
     private static final long UPKEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
@@ -60,7 +57,7 @@ final class Intake {
     private boolean answered;
     private boolean unsent;
     private boolean disksAreFull;
-    private long sentNanos;
+
     private long polledNanos;
     private long movedNanos;
     private long answeredNanos;
@@ -74,8 +71,7 @@ final class Intake {
                 MILLISECONDS.toNanos(node.cluster().get(Setting.GATEWAY_TIMEOUT_MS)) / ANNOUNCEMENTS_PER_TIMEOUT;
         jitter = new SplittableRandom(node.incarnation());
         this.ingress = ingress;
-        nowNanos = sentNanos =
-                polledNanos = movedNanos = nextAliveNanos = node.clock().nanoTime();
+        nowNanos = polledNanos = movedNanos = nextAliveNanos = node.clock().nanoTime();
         reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
         admission = new Admission(nowNanos);
     }
@@ -213,8 +209,8 @@ final class Intake {
             answered = false;
             movedNanos = nowNanos;
         }
-        if (unsent ? nanosUntilSend(nowNanos) <= 0 : nowNanos - polledNanos >= UPKEEP_INTERVAL_NANOS) {
-            sentNanos = unsent ? nowNanos : sentNanos;
+        if (unsent || nowNanos - polledNanos >= UPKEEP_INTERVAL_NANOS) {
+
             polledNanos = nowNanos;
             unsent = false;
             ingress.poll(nowNanos);
@@ -239,8 +235,8 @@ final class Intake {
         }
     }
 
-    long nanosUntilSend(long fromNanos) {
-        return unsent ? sentNanos + SEND_INTERVAL_NANOS - fromNanos : Long.MAX_VALUE;
+    boolean hasUnsent() {
+        return unsent;
     }
 
     boolean hearsLeader() {

@@ -33,9 +33,6 @@ public class NettyClientNetwork implements ClientNetwork {
     /** An older one may be waiting for a server that has frozen. */
     private static final long RECENT_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final int CROWD_LINKS = 1_000;
-    private static final long CROWD_PACE_NANOS = 300_000;
-    private static final int NAPS_BEFORE_BLOCKING = 4;
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -62,6 +59,7 @@ public class NettyClientNetwork implements ClientNetwork {
     private final Set<FramedLink> inHandshake = new LinkedHashSet<>();
     private final Queue<FramedLink> toReport = new ArrayDeque<>();
     private final Set<FramedLink> heldBack = new LinkedHashSet<>();
+    private final CrowdPace crowd = new CrowdPace();
     private final RetiredLinks retired = new RetiredLinks();
     private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
     private final Runnable wakeUpTask = () -> wakeUpQueued.set(false);
@@ -72,7 +70,7 @@ public class NettyClientNetwork implements ClientNetwork {
     private volatile Thread owner;
     private volatile boolean parked;
     private Trust checkedAgainst;
-    private int emptyNaps;
+
     private long lookedNanos;
     private boolean polling;
     private boolean insideLoop;
@@ -220,32 +218,22 @@ public class NettyClientNetwork implements ClientNetwork {
     }
 
     private int runLoop(long maxWaitNanos) {
-        boolean mayBlock = maxWaitNanos >= transport.shortestWaitNanos();
-        if (links.size() >= CROWD_LINKS) {
-            return runCrowdedLoop(maxWaitNanos, mayBlock && emptyNaps >= NAPS_BEFORE_BLOCKING);
+        if (!CrowdPace.isCrowd(links.size())) {
+            return blockAndLook(maxWaitNanos);
         }
-        if (mayBlock) {
+        int work = crowd.isBusy()
+                ? napAndLook(Math.min(maxWaitNanos, lookedNanos + CrowdPace.PACE_NANOS - System.nanoTime()))
+                : blockAndLook(maxWaitNanos);
+        crowd.onPolled(work, System.nanoTime());
+        return work;
+    }
+
+    private int blockAndLook(long maxWaitNanos) {
+        if (maxWaitNanos >= transport.shortestWaitNanos()) {
             return loop.run(maxWaitNanos, TASK_BUDGET_NANOS);
         }
         int work = loop.runNow(TASK_BUDGET_NANOS);
         return work > 0 || maxWaitNanos <= 0 ? work : napAndLook(maxWaitNanos);
-    }
-
-    /**
-     * A thread with thousands of busy sockets naps instead of blocking on them. Blocked, it is woken by each sender, and
-     * Linux tends to queue it behind that sender on one processor while others idle (journal/006). It also looks no more
-     * often than it must, since a look costs the same for one socket as for ten (journal/009).
-     */
-    private int runCrowdedLoop(long maxWaitNanos, boolean blocks) {
-        int work = blocks
-                ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS)
-                : napAndLook(Math.min(maxWaitNanos, lookedNanos + CROWD_PACE_NANOS - System.nanoTime()));
-        if (work > 0) {
-            emptyNaps = 0;
-        } else if (maxWaitNanos > 0 && !blocks) {
-            emptyNaps = Math.min(emptyNaps + 1, NAPS_BEFORE_BLOCKING);
-        }
-        return work;
     }
 
     /** Only {@link #wakeUp} cuts a nap short; a socket does not. */
