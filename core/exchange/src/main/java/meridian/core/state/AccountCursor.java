@@ -18,7 +18,11 @@ public abstract class AccountCursor extends Cursor {
         return key() != 0;
     }
 
-    /** Of the asset or the instrument. */
+    final int account() {
+return AccountTable.account(key());
+}
+
+/** Of the asset or the instrument. */
     public final int id() {
         return AccountTable.id(key());
     }

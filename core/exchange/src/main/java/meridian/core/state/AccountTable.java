@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import meridian.core.store.Buckets;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.function.IntConsumer;
@@ -14,7 +15,9 @@ import meridian.core.store.Store;
 /** Records that an account has one of for each asset or instrument that it uses. Row {@link #NONE} stays blank. */
 @SuppressWarnings("this-escape") // The constructor allocates only once the fields that this needs are set.
 public abstract class AccountTable extends PooledTable {
-    private static final int MAX_ID = (1 << Layout.SHORT_ID_BITS) - 1;
+    static final int GROUP = 128;
+
+private static final int MAX_ID = (1 << Layout.SHORT_ID_BITS) - 1;
 
     /** In a longer block it is quicker to try each ID in turn than to read all the entries. */
     private static final int LONGEST_SCANNED_BITS = 7;
@@ -23,7 +26,9 @@ public abstract class AccountTable extends PooledTable {
     private final int kind;
     private final Accounts accounts;
     private final Numbers rows = new Numbers(MAX_ID);
-    private int count;
+    private final Numbers buckets = new Numbers(GROUP);
+private final long[] blocks = new long[GROUP];
+private int count;
 
     AccountTable(Store store, Layout layout, Accounts accounts, HoldingIndex index, int kind) {
         super(store, layout);
@@ -60,6 +65,24 @@ public abstract class AccountTable extends PooledTable {
     /** The account's rows, until the next call, and in no order that may reach an output. Their cache misses overlap. */
     public final Numbers rowsOf(int account) {
         index.buckets.list(Account.holdingsBlock(accounts, account), kind, 1, MAX_ID, rows);
+        touch(rows, 0);
+        return rows;
+    }
+
+    /** Likewise the rows for one ID, of a {@link #GROUP} of accounts from this place on. */
+    final Numbers rowsOfGroup(int firstPlace, int id) {
+        buckets.clear();
+        for (int place = firstPlace; place < firstPlace + GROUP && place <= accounts.places.count(); place++) {
+            long block = Account.holdingsBlock(accounts, accounts.places.accountAt(place));
+            blocks[buckets.size] = block;
+            buckets.add(Buckets.home(block, HoldingIndex.key(kind, id)));
+        }
+        index.buckets.touchWords(buckets, 1, 0);
+        rows.clear();
+        for (int next = 0; next < buckets.size; next++) {
+            int row = find(blocks[next], id);
+            rows.addIf(Integer.signum(row), row);
+        }
         touch(rows, 0);
         return rows;
     }

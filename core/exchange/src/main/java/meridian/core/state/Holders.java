@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import meridian.core.store.Numbers;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.Arrays;
@@ -89,13 +90,16 @@ public final class Holders {
         }
     }
 
-    private Largest list(int instrument, long sign) {
+private Largest list(int instrument, long sign) {
         Largest list = new Largest();
-        for (int place = 1; place <= places.count(); place++) {
-            int account = places.accountAt(place);
-            long held = sign * positions.size(account, instrument);
-            if (held > 0) {
-                list.offer(rank(account, held));
+        Position position = new Position(positions);
+        for (int first = 1; first <= places.count(); first += AccountTable.GROUP) {
+            Numbers rows = positions.rowsOfGroup(first, instrument);
+            for (int index = 0; index < rows.size; index++) {
+                position.moveTo(rows.values[index]);
+                if (sign * position.size() > 0) {
+                    list.offer(rank(position.account(), sign * position.size()));
+                }
             }
         }
         return list;
