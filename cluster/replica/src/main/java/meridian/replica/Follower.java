@@ -223,6 +223,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             certifier.witnessesChanged(sequence, core.control().witnesses());
         }
         if (core.control().isAtMarker()) {
+            publishing.finish(); // The archive must have all output up to the marker before it ends its chunks there.
             output.onMarker(sequence);
             markerProposer = writerId;
             atMarker = savesMarkerOf.test(writerId);

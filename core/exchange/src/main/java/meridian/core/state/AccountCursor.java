@@ -19,10 +19,10 @@ public abstract class AccountCursor extends Cursor {
     }
 
     final int account() {
-return AccountTable.account(key());
-}
+        return AccountTable.account(key());
+    }
 
-/** Of the asset or the instrument. */
+    /** Of the asset or the instrument. */
     public final int id() {
         return AccountTable.id(key());
     }

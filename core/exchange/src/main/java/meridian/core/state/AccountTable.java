@@ -1,10 +1,10 @@
 package meridian.core.state;
 
-import meridian.core.store.Buckets;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.function.IntConsumer;
 import meridian.core.store.Blocks;
+import meridian.core.store.Buckets;
 import meridian.core.store.Layout;
 import meridian.core.store.Numbers;
 import meridian.core.store.PooledTable;
@@ -17,7 +17,7 @@ import meridian.core.store.Store;
 public abstract class AccountTable extends PooledTable {
     static final int GROUP = 128;
 
-private static final int MAX_ID = (1 << Layout.SHORT_ID_BITS) - 1;
+    private static final int MAX_ID = (1 << Layout.SHORT_ID_BITS) - 1;
 
     /** In a longer block it is quicker to try each ID in turn than to read all the entries. */
     private static final int LONGEST_SCANNED_BITS = 7;
@@ -27,8 +27,8 @@ private static final int MAX_ID = (1 << Layout.SHORT_ID_BITS) - 1;
     private final Accounts accounts;
     private final Numbers rows = new Numbers(MAX_ID);
     private final Numbers buckets = new Numbers(GROUP);
-private final long[] blocks = new long[GROUP];
-private int count;
+    private final long[] blocks = new long[GROUP];
+    private int count;
 
     AccountTable(Store store, Layout layout, Accounts accounts, HoldingIndex index, int kind) {
         super(store, layout);

@@ -1,10 +1,10 @@
 package meridian.core.state;
 
-import meridian.core.store.Numbers;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.Arrays;
 import meridian.core.store.Layout;
+import meridian.core.store.Numbers;
 import meridian.core.store.Places;
 
 /**
@@ -90,7 +90,7 @@ public final class Holders {
         }
     }
 
-private Largest list(int instrument, long sign) {
+    private Largest list(int instrument, long sign) {
         Largest list = new Largest();
         Position position = new Position(positions);
         for (int first = 1; first <= places.count(); first += AccountTable.GROUP) {
