@@ -215,6 +215,48 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [151](151-the-tree.md) A tree that reads like the picture, and clients without the server
 
+## Ending the known bugs
+
+- [210](210-timelines.md) History has an identity
+- [211](211-clients-and-lost-history.md) Telling clients that history was lost
+- [212](212-old-history-is-fetched-later.md) An emptied sequencer fetches old history after it has rejoined
+- [215](215-venue-time.md) Venue time runs slow, and never stands still
+- [217](217-our-own-elections.md) We hold elections and handovers ourselves
+- [225](225-keeping-output-for-a-stated-time.md) Keeping output for a stated time
+- [226](226-judging-files-by-timeline.md) Judging a replica's files by timeline
+- [230](230-a-fix-session-for-each-engine.md) A FIX session for each engine, and report numbers
+- [231](231-resuming-fix-after-lost-history.md) Resuming a FIX session after lost history
+- [235](235-what-makes-two-transfers-the-same.md) What makes two transfers the same
+- [240](240-declared-price-feeds.md) Declared price feeds, and a gate on risk
+
+## Upgrades
+
+- [227](227-a-way-past-a-poisoned-record.md) A way past a poisoned record
+- [228](228-a-scratch-release.md) Proving an upgrade before there is a next release
+- [245](245-migrating-with-the-old-jars.md) Migrating with the old release's jars
+- [246](246-one-cluster-version.md) One cluster version
+
+## Carrying the crash, and short waits
+
+- [247](247-no-timers-on-the-order-path.md) No timers on the order path
+- [248](248-witnesses-stay-behind-the-relays.md) Witnesses stay behind the relays, and the replica still certifies
+- [250](250-a-benchmark-that-can-be-missed.md) A benchmark that can be missed
+- [251](251-risk-keeps-up-by-doing-less.md) Risk keeps up by doing less
+- [252](252-the-output-of-a-crash.md) The output of a crash
+- [253](253-following-the-bottleneck.md) Following the bottleneck
+- [254](254-rehearsing-a-crash.md) Rehearsing a crash
+- [275](275-the-figures-of-the-first-release.md) The figures of release 0.2.0
+- [280](280-a-leaner-core.md) A leaner core
+- [281](281-snapshots-without-a-stop.md) Snapshots without a stop
+- [282](282-a-footprint-that-follows-holdings.md) A footprint that follows holdings, and the allowance for sweeps
+- [290](290-one-rule-of-admission.md) One rule of admission
+- [291](291-storms-of-connections.md) Storms of connections
+
+## History and the web
+
+- [232](232-the-history-role.md) A history role that nobody waits for
+- [233](233-the-web-server-is-a-client.md) The web server is a client of the venue
+
 ## Bugs
 
 One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
@@ -223,8 +265,6 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
-- [D28](bugs/D28-venue-time-stood-still.md) Venue time stands still after the clocks have stepped back
-- [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
@@ -232,45 +272,24 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
-- [P25](bugs/P25-a-risk-replica-came-back-late.md) A risk replica was ready only 33 s after every node had been killed
-- [R31](bugs/R31-the-older-binary-after-both-snapshotters-disks.md) After the way back, losing both snapshotters' disks stops them at every start
 
 ### Partly fixed
 
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
-- [D30](bugs/D30-put-back-took-a-foreign-relays-history.md) `put-back` took another history from a relay, over a sound log
-- [D31](bugs/D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) A foreign relay kept a sequencer from catching up
-- [D34](bugs/D34-fetching-sequencers-vouch-for-a-foreign-stream.md) Sequencers that fetch their stream vouch for it before it is proved
-- [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
-- [F21](bugs/F21-one-engines-receipts-spoke-for-another.md) One engine's receipts let the archive drop what another engine of the session lacked
-- [F22](bugs/F22-a-standbys-reject-locked-the-primary-out.md) A report that a standby had rejected locked the primary out
-- [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
-- [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
-- [K38](bugs/K38-four-small-ones.md) An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
-- [L18](bugs/L18-the-benchmarks-processes-disagreed-about-the-time.md) The benchmark's processes disagreed about the time
-- [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
-- [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
-- [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
-- [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
-- [R28](bugs/R28-a-brief-full-disk-left-one-copy.md) A disk that was full for seconds left one copy of undelivered fills
-- [R32](bugs/R32-a-sound-relay-followed-a-forked-one.md) A sound relay followed one whose history had parted from the venue's
-- [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
-- [S37](bugs/S37-members-and-witness-ignored-drains.md) `members` and `witness` counted on nodes that had been drained
-- [S39](bugs/S39-changed-passwords-held-up-logins.md) After `change-password`, failovers were late and a stranger could hold up every login
 - [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader
 
 ### Fixed
@@ -297,11 +316,17 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [D25](bugs/D25-a-late-append-undid-a-change-of-members.md) A late copy of an append made a sequencer forget a change of members that its log still held
 - [D26](bugs/D26-an-override-dropped-a-silent-survivors-history.md) `override` ended history at nothing if the last sound sequencer was silent for half a second
 - [D27](bugs/D27-another-clusters-disk-won-an-election.md) One sequencer on another cluster's disk could overwrite two sound ones
+- [D28](bugs/D28-venue-time-stood-still.md) Venue time stands still after the clocks have stepped back
 - [D29](bugs/D29-an-override-went-by-an-emptied-foreign-disk.md) `override` went by what a foreign disk had said before it was emptied
+- [D30](bugs/D30-put-back-took-a-foreign-relays-history.md) `put-back` took another history from a relay, over a sound log
+- [D31](bugs/D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) A foreign relay kept a sequencer from catching up
 - [D32](bugs/D32-each-sequencer-added-a-minute.md) After a long outage, each sequencer that started added a minute to venue time
 - [D33](bugs/D33-put-back-was-asked-for-too-soon.md) The sequencers asked for `put-back` a moment before it would be taken
+- [D34](bugs/D34-fetching-sequencers-vouch-for-a-foreign-stream.md) Sequencers that fetch their stream vouch for it before it is proved
+- [D35](bugs/D35-a-fetch-waited-for-a-write-that-never-came.md) A sequencer that fetched its stream could wait for ever
 - [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
 - [F2](bugs/F2-fix-numbers-passed-2-to-the-31.md) A firm's FIX numbers passed 2^31, and a stock engine got no report ever again
+- [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F4](bugs/F4-refused-logons-skipped-reports.md) Each refused Logon made QuickFIX for C++ skip one report
 - [F6](bugs/F6-the-client-climbed-past-new-reports.md) When the venue's numbers went back, `DropCopyClient` climbed past the new reports and reported no failure
 - [F7](bugs/F7-a-query-returned-another-account.md) After one exception, `QueryClient` returned the answer to the query before
@@ -317,17 +342,23 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [F18](bugs/F18-a-restart-from-the-last-fill-was-refused.md) `DropCopyClient` was refused when it started again from its last fill
 - [F19](bugs/F19-an-exception-in-a-listener-lost-messages.md) After an exception in a listener, clients lost messages without a sign
 - [F20](bugs/F20-a-new-listing-was-refused-as-unknown.md) While market data lagged, a new listing was refused as unknown
+- [F21](bugs/F21-one-engines-receipts-spoke-for-another.md) One engine's receipts let the archive drop what another engine of the session lacked
+- [F22](bugs/F22-a-standbys-reject-locked-the-primary-out.md) A report that a standby had rejected locked the primary out
 - [K3](bugs/K3-nothing-looked-for-damage.md) Nothing looked for damage in stored history, and a damaged chunk was never mended
 - [K5](bugs/K5-undelivered-output-was-dropped-by-size.md) Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
 - [K6](bugs/K6-compact-headers-zeroed-passwords.md) With compact object headers, the benchmark sequenced wrong credentials, and the cause had only been guessed
 - [K8](bugs/K8-references-were-forgotten.md) A transfer's reference was forgotten after ten million others, and then moved money again
 - [K10](bugs/K10-a-front-ends-twin-cancelled-orders.md) A front end that ran twice raised no event, and its twin's start cancelled its sessions' orders
+- [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
 - [K15](bugs/K15-admin-ports-told-strangers-too-much.md) admin ports showed the timeline and the venue's figures to anybody
 - [K16](bugs/K16-scratch-nodes-had-no-keys.md) the scratch nodes of a warm-up listened without TLS, even in a cluster with keys
+- [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
+- [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
 - [K25](bugs/K25-restarting-for-ever.md) A node restarted for ever on a nearly full disk, or with a wrong JVM option
 - [K35](bugs/K35-a-client-that-was-not-heard-stayed.md) A client that heard its front end, but was not heard, stayed for 15 s
 - [K36](bugs/K36-a-long-level-had-no-snapshot.md) A snapshot of orders was refused for a book with nearly 600,000 orders at one price
 - [K38](bugs/K38-a-roll-back-under-newer-rules.md) Going back to an older binary while the newer rules were in use was not refused beforehand
+- [K38](bugs/K38-four-small-ones.md) An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
 - [K40, L13](bugs/K40-a-shed-order-failed-three-tests.md) `AgreementTest` failed when one order was shed, and its workload had been made easier
 - [K41, L17](bugs/K41-the-build-depended-on-wall-time.md) `BenchTest` held every build to two seconds of wall time, and skipped tests went unnoticed
 - [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
@@ -341,6 +372,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [L12, P14](bugs/L12-the-audits-fifty-milliseconds.md) The audit's 50 ms for a replica's fault were measured from its worst calm, and left requests out
 - [L14](bugs/L14-no-damaged-response-while-both-replicas-serve.md) No test on real processes had a damaged response while both replicas served
 - [L15](bugs/L15-nothing-timed-an-upgrade.md) Nothing had checked the two seconds in an upgrade of this design
+- [L18](bugs/L18-the-benchmarks-processes-disagreed-about-the-time.md) The benchmark's processes disagreed about the time
 - [M1](bugs/M1-an-old-price-counted-as-fresh.md) A price from before an outage counted as fresh after it
 - [M2](bugs/M2-collateral-left-on-a-distrusted-price.md) Collateral could leave at a mark that the venue itself distrusted
 - [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
@@ -349,6 +381,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [M9](bugs/M9-each-withdrawal-visited-every-account.md) Each withdrawal visited every account, so a batch of them stopped trading
 - [M10](bugs/M10-mass-cancels-book-by-book.md) Mass cancels book by book got round the limit on their work
 - [M11, K18](bugs/M11-requests-walked-every-position.md) Fills of an overdrawn account, and orders that just missed the margin, walked all of its books
+- [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [M13](bugs/M13-an-accounts-orders-put-off-its-liquidation.md) An account's own orders put off its liquidation
 - [M14](bugs/M14-a-bankrupt-account-kept-its-orders.md) A bankrupt account kept its orders for as long as somebody filled a few cents' worth
 - [M15](bugs/M15-a-cancel-waited-for-another-accounts.md) A mass cancel waited for another account's
@@ -370,6 +403,8 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
 - [O23](bugs/O23-a-price-feed-was-throttled-after-an-outage.md) After an outage, a price feed's stale prices held up its fresh ones
 - [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
+- [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
+- [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -383,7 +418,9 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P21](bugs/P21-an-interrupted-restore-passed-for-damage.md) A sequencer that was killed while it fetched a peer's checkpoint took its sound disk for a damaged one
 - [P23](bugs/P23-two-gaps-in-standbys.md) Two gaps in standbys and waiting logins
 - [P24](bugs/P24-queries-starved-in-an-overload.md) In an overload, queries were refused for seconds on end
+- [P25](bugs/P25-a-risk-replica-came-back-late.md) A risk replica was ready only 33 s after every node had been killed
 - [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
+- [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 - [R4, K9](bugs/R4-ready-while-far-behind.md) A witness that was seconds behind said "ready", and `ready-to-stop` let another be stopped
 - [R5, F5, K4](bugs/R5-gone-although-it-is-kept.md) Clients were told that output was gone while it was on a snapshotter that was away
 - [R6](bugs/R6-a-silent-name-server-stops-trading.md) With host names in the cluster file, a silent name server stopped trading
@@ -408,8 +445,12 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [R25](bugs/R25-a-replicas-own-pause-passed-for-a-stall.md) A replica that woke from a pause could close its roles before it had heard from the witnesses
 - [R26](bugs/R26-a-last-state-was-deleted-on-a-peers-word.md) The last state was deleted on a peer's word
 - [R27](bugs/R27-a-wrong-witness-was-not-reported.md) A witness that had gone wrong was not reported
+- [R28](bugs/R28-a-brief-full-disk-left-one-copy.md) A disk that was full for seconds left one copy of undelivered fills
 - [R29](bugs/R29-a-witness-replayed-another-clusters-relay.md) A witness replayed the stream of another cluster's relay
 - [R30](bugs/R30-the-runbook-left-clients-waiting-for-gone.md) After the runbook had taken a dead snapshotter out, `gone` was never said
+- [R31](bugs/R31-the-older-binary-after-both-snapshotters-disks.md) After the way back, losing both snapshotters' disks stops them at every start
+- [R32](bugs/R32-a-sound-relay-followed-a-forked-one.md) A sound relay followed one whose history had parted from the venue's
+- [R33](bugs/R33-a-front-end-outlived-given-up-records.md) A front end that outlived given-up records joined two histories
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -421,6 +462,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S10](bugs/S10-a-new-authority-made-no-keys.md) after a new authority was made, `keys` left every key as it was, and the change could not be rolled
 - [S11](bugs/S11-password-hashes-were-readable.md) fast hashes of every password were readable by every local user, printed in dumps, and needed by front ends
 - [S13](bugs/S13-drain-into-a-full-front-end.md) `drain` said that a front end could stop when the others were full
+- [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
 - [S16](bugs/S16-traders-locked-the-operator-out.md) traders within their limits took every place for queries, and the operator's commands failed
 - [S17](bugs/S17-a-changed-password-was-reported-wrong.md) if its answer was lost, `change-password` said that the password was wrong, although the change was made
 - [S18](bugs/S18-a-symbol-of-digits-named-another-listing.md) A symbol of up to four digits named another listing
@@ -440,8 +482,34 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S34](bugs/S34-an-empty-list-of-books-meant-all.md) An empty list of books switched them all
 - [S35](bugs/S35-rollback-went-by-an-old-answer.md) `rollback` could say that there was nothing to roll back
 - [S36](bugs/S36-a-failed-up-erased-what-was-confirmed.md) A first `up` that failed erased what had been confirmed meanwhile
+- [S37](bugs/S37-members-and-witness-ignored-drains.md) `members` and `witness` counted on nodes that had been drained
 - [S38](bugs/S38-drain-forgot-members-outside-the-file.md) `drain` broke a quorum if a dead member was not in the cluster file
+- [S39](bugs/S39-changed-passwords-held-up-logins.md) After `change-password`, failovers were late and a stranger could hold up every login
 - [S40](bugs/S40-replay-of-files-ignored-its-options.md) `replay --files` ignored `--outputs`, `--order` and `--diff`
 - [S41](bugs/S41-removing-a-node-that-was-no-witness.md) `witness --remove` said of any node that it was no longer a witness
 - [S42](bugs/S42-an-unfinished-drain-gave-no-reason.md) A drain that could not finish gave no reason
 - [S43](bugs/S43-refused-keys-looked-like-a-dead-venue.md) An operator whose keys were out of date was told that the venue was down
+- [T1](bugs/T1-a-restart-grew-with-uptime.md) A restart took longer, the longer the venue had run
+- [T2](bugs/T2-a-snapshot-forgot-a-blank-row.md) A replica that had loaded a snapshot differed from the others, and halted at every start
+- [T3](bugs/T3-a-login-at-the-start-of-an-outage.md) A login at the start of a long outage was told to give up
+- [T4](bugs/T4-term-and-vote-could-race.md) Term and vote could change under two different locks
+- [T5](bugs/T5-a-failed-election-or-handover-stuck.md) A failed handover or election could stop the venue
+- [U1](bugs/U1-another-transfer-passed-for-a-repeat.md) Another transfer under a used reference got the answer of a true repeat
+- [U2](bugs/U2-a-padded-reference-paid-again.md) A reference with a blank before or after it paid again
+- [U3](bugs/U3-a-restored-venue-forgot-silently.md) A restored venue let a client keep a fill that no longer existed
+- [U4](bugs/U4-a-liquidation-went-unheard.md) A liquidation was reported only to the account's first session, even a disabled one
+- [U5](bugs/U5-a-price-could-not-pass-its-ceiling.md) A price that rose twenty times could not be set
+- [U6](bugs/U6-trailing-zeros-changed-a-market.md) Trailing zeros in a tick or a lot changed the market, or were refused
+- [U7](bugs/U7-a-market-orders-minimum.md) A market order's minimum was judged at the band's edge
+- [U8](bugs/U8-the-python-client-hid-the-last-fill.md) `trade.py` never showed its last order's fills
+- [U9](bugs/U9-a-mistyped-logon-got-no-reason.md) A mistyped FIX Logon was closed without a reason
+- [U10](bugs/U10-files-as-people-save-them.md) Files were refused without their cause, or misread
+- [U11](bugs/U11-balances-changed-silently.md) Funding and transfers changed a balance, and no message said so
+- [U12](bugs/U12-positions-opened-with-nobody-liquidating.md) Positions kept opening while nobody was liquidating, and a dead price feed raised no alert
+- [U13](bugs/U13-an-engine-resumed-across-lost-history.md) After history was lost, a stock FIX engine retried until its number fitted
+- [U14](bugs/U14-clients-sent-passwords-in-plain-text.md) Our clients sent the password in plain text by default
+- [U15](bugs/U15-history-went-too-soon.md) By default the audit trail went within an hour of peak, and unfetched fills within a weekend
+- [U16](bugs/U16-imminent-loss-paged-nobody.md) Imminent loss paged nobody, and the units did not wait for the clock
+- [U17](bugs/U17-nothing-froze-withdrawals.md) An account under the kill switch could still be withdrawn from
+- [U18](bugs/U18-every-release-had-one-name.md) Every release had the same name, and the build failed on JDK 25
+- [U19](bugs/U19-a-command-logged-a-program-out.md) A staff command logged the custody program out
