@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import java.util.regex.Pattern;
 import meridian.delivery.orders.Waste;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
@@ -12,6 +13,8 @@ import org.agrona.DirectBuffer;
 
 /** Where clients' bytes arrive. Any that make no sense close their own connection, and nothing else. */
 final class ClientPackets implements LinkHandler {
+    private static final Pattern SESSION_ID = Pattern.compile("[0-9]{1,6}");
+
     private final Connections connections;
     private final Sessions sessions;
 
@@ -80,11 +83,20 @@ final class ClientPackets implements LinkHandler {
         if (connection.loginRequested()) {
             throw new MalformedPacketException("a connection logs in once");
         }
-        connection.onLoginRequested();
+        connection.onLoginRequested(request.session());
         if (connections.areCatchingUp()) {
             connection.close(Code.TRY_AGAIN, 0, "this front end was held up");
         } else {
-            sessions.logins().begin(new LoginAttempt(connection, request, connections.nowNanos()));
+            // A username that is no number names session 0, which never exists.
+            int sessionId = SESSION_ID.matcher(request.username()).matches() ? Integer.parseInt(request.username()) : 0;
+            sessions.logins()
+                    .begin(new LoginAttempt(
+                            connection,
+                            sessionId,
+                            request.password(),
+                            request.session(),
+                            request.nextNumber(),
+                            connections.nowNanos()));
         }
     }
 

@@ -4,15 +4,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.platform.net.Link;
 import meridian.platform.net.Newcomers;
-import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
-/** One client's socket: what is written to it, its heartbeats and timeouts, and how it ends. */
-final class Connection {
+/** One client's SoupBinTCP socket: what is written to it, its heartbeats and timeouts, and how it ends. */
+final class Connection extends Client {
     /** Beyond this, responses are left in the replica's history instead of being queued. */
     private static final int FULL_BYTES = 128 << 10;
 
@@ -36,9 +38,7 @@ final class Connection {
     private final long openedNanos;
 
     private boolean loginRequested;
-    private boolean runsTheVenue;
-    private boolean isOperator;
-    private boolean resumesAnEarlierTimeline;
+    private String requestedName;
     private boolean accepted;
     private boolean closed;
     private boolean unflushed;
@@ -75,11 +75,12 @@ final class Connection {
         return link;
     }
 
-    /** The address that it comes from, or the network if one sender has all of that. */
+    @Override
     Object source() {
         return source;
     }
 
+    @Override
     boolean isClosed() {
         return closed;
     }
@@ -88,6 +89,7 @@ final class Connection {
         return loginRequested;
     }
 
+    @Override
     boolean accepted() {
         return accepted;
     }
@@ -101,7 +103,8 @@ final class Connection {
         heardNanos = connections.nowNanos();
     }
 
-    /** Whether a client that waits for its login has lately shown that it still does. Only under TLS is that worth knowing. */
+    /** Only under TLS is another try dear. */
+    @Override
     boolean isStillWaiting(long withinNanos, long nowNanos) {
         return connections.areEncrypted() && nowNanos - heardNanos <= withinNanos;
     }
@@ -143,41 +146,37 @@ final class Connection {
         }
     }
 
-    void onLoginRequested() {
+    void onLoginRequested(String sessionName) {
+        requestedName = sessionName;
         loginRequested = true;
         connections.onLoginRequested(this);
     }
 
-    void onAdmitted(SessionKind kind, boolean fromAnEarlierTimeline) {
-        resumesAnEarlierTimeline = fromAnEarlierTimeline;
-        isOperator = kind == SessionKind.Operator;
-        runsTheVenue = kind == SessionKind.Operator || kind == SessionKind.PriceFeed;
-    }
-
-    /** Such a session never waits for a turn: without prices perpetuals stop, and overload is when an operator is needed. */
-    boolean runsTheVenue() {
-        return runsTheVenue;
-    }
-
-    boolean isOperator() {
-        return isOperator;
-    }
-
-    boolean resumesAnEarlierTimeline() {
-        return resumesAnEarlierTimeline;
-    }
-
+    @Override
     void onLoginSequenced(LiveSession started) {
         session = started;
         connections.onLoginSequenced(this);
     }
 
-    void accept(DirectBuffer loginAccepted) {
+    @Override
+    void accept(long timelineId, long firstResponse, int epoch) {
         accepted = true;
-        send(loginAccepted, loginAccepted.capacity());
+        DirectBuffer packet = LoginAccepted.answering(requestedName, timelineId, firstResponse)
+                .encode();
+        send(packet, packet.capacity());
+        tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
     }
 
-    void send(DirectBuffer packet, int length) {
+    @Override
+    void respond(DirectBuffer response, int offset, int length) {
+        ExpandableArrayBuffer packet = connections.scratch();
+        send(packet, Soup.data(packet, Soup.SEQUENCED_DATA, response, offset, length));
+        if (Envelope.outcomeId(response, offset) != 0) {
+            reassuredNanos = connections.nowNanos();
+        }
+    }
+
+    private void send(DirectBuffer packet, int length) {
         link.send(packet, 0, length);
         mayHoldBytes = true;
         sentNanos = connections.nowNanos();
@@ -187,25 +186,24 @@ final class Connection {
         }
     }
 
-    void onOutcomeSent() {
-        reassuredNanos = connections.nowNanos();
-    }
-
     void flush() {
         unflushed = false;
         link.flush();
         mayHoldBytes = link.queuedBytes() > 0;
     }
 
+    @Override
     void tell(Code code, long number, String text) {
         DirectBuffer packet = new Notice(code, number, text).encode();
         send(packet, packet.capacity());
     }
 
+    @Override
     boolean full() {
         return holdsAtLeast(FULL_BYTES);
     }
 
+    @Override
     boolean hasRoom() {
         return !holdsAtLeast(FULL_BYTES / 2);
     }
@@ -219,10 +217,12 @@ final class Connection {
         return link.queuedBytes() >= bytes;
     }
 
+    @Override
     boolean paused() {
         return paused;
     }
 
+    @Override
     void pause(boolean pause) {
         paused = pause;
         heardNanos = connections.nowNanos();
@@ -300,6 +300,7 @@ final class Connection {
     }
 
     /** Says why, in a notice and, if a login is unanswered, in the form that stock clients understand. */
+    @Override
     void close(Code code, long number, String text) {
         if (closed) {
             return;

@@ -11,6 +11,7 @@ import meridian.platform.net.Link;
 import meridian.platform.net.WaitingRoom;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.ArrayListUtil;
 
 /** Every open connection. None has a timer: a few are visited in each step of a round that takes about 50 ms. */
@@ -51,6 +52,8 @@ final class Connections {
     private final Supplier<Notice> adviceToScouts;
     private final ArrayList<Connection> all = new ArrayList<>();
     private final List<Connection> unflushed = new ArrayList<>();
+
+    private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
 
     private long nowNanos;
     private long roundNanos;
@@ -226,6 +229,11 @@ final class Connections {
 
     void forEach(Consumer<Connection> action) {
         all.forEach(action);
+    }
+
+    /** For one packet at a time. */
+    ExpandableArrayBuffer scratch() {
+        return scratch;
     }
 
     void flushSoon(Connection connection) {

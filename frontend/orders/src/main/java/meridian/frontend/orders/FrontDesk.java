@@ -106,11 +106,13 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     /** A connection carries nothing of a later timeline than its login's, which is how a resuming client can be judged. */
     private void onTimelineEnded() {
+        String reason = "the venue has restarted; log in again and resume";
         connections.forEach(connection -> {
             if (connection.loginRequested()) {
-                connection.close(Code.TRY_AGAIN, 0, "the venue has restarted; log in again and resume");
+                connection.close(Code.TRY_AGAIN, 0, reason);
             }
         });
+        sessions.closeAll(Code.TRY_AGAIN, reason);
     }
 
     @Override
@@ -150,6 +152,11 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         intake.close();
         replicas.close();
         others.close();
+    }
+
+    /** For the {@link Client clients} of any protocol that this thread serves. */
+    Sessions sessions() {
+        return sessions;
     }
 
     private void step(long nowNanos) {
@@ -268,6 +275,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private void sendEverybodyAway(String reason) {
         stopListening();
         connections.forEach(connection -> connection.close(Code.CUT_OFF, 0, reason));
+        sessions.closeAll(Code.CUT_OFF, reason);
     }
 
     private void stopListening() {

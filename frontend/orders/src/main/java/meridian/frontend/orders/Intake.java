@@ -89,7 +89,7 @@ final class Intake {
     }
 
     /** A rejection is a record too, so while the venue's disks are full it is an outage for everybody but operators. */
-    boolean isClosedTo(Connection connection) {
+    boolean isClosedTo(Client connection) {
         return disksAreFull && !connection.isOperator();
     }
 

@@ -17,7 +17,7 @@ final class LiveSession {
 
     private final Sessions sessions;
     private final Intake intake;
-    private final Connection connection;
+    private final Client connection;
     private final ResponseCursor cursor;
     private final RequestFlow flow;
     private final int id;
@@ -37,12 +37,7 @@ final class LiveSession {
     private ResentRequests resent;
 
     LiveSession(
-            Sessions sessions,
-            Connection connection,
-            ResponseCursor cursor,
-            int id,
-            int epoch,
-            long nextClientOrderId) {
+            Sessions sessions, Client connection, ResponseCursor cursor, int id, int epoch, long nextClientOrderId) {
         this.sessions = sessions;
         this.intake = sessions.intake();
         this.connection = connection;
@@ -55,7 +50,7 @@ final class LiveSession {
         toldTimeNanos = sessions.nowNanos();
     }
 
-    Connection connection() {
+    Client connection() {
         return connection;
     }
 

@@ -113,7 +113,7 @@ final class Logins {
     }
 
     void begin(LoginAttempt attempt) {
-        String session = attempt.request().session();
+        String session = attempt.timelineName();
         if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME) && attempt.timeline() == TimelineName.NONE) {
             attempt.connection()
                     .close(

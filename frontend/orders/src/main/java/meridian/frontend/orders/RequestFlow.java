@@ -28,7 +28,7 @@ final class RequestFlow {
     private static final int MOST_WHEN_OVERDUE = 8 * MOST_IN_FLIGHT;
 
     private final Intake intake;
-    private final Connection connection;
+    private final Client connection;
     private final int sessionId;
     private final int epoch;
     private final FirstSent firstSent;
@@ -60,7 +60,7 @@ final class RequestFlow {
     private boolean leaving;
     private long warnedNanos;
 
-    RequestFlow(Intake intake, Connection connection, int sessionId, int epoch) {
+    RequestFlow(Intake intake, Client connection, int sessionId, int epoch) {
         this.intake = intake;
         this.connection = connection;
         this.sessionId = sessionId;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.delivery.Replay;
 import meridian.delivery.orders.Standing;
-import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.DirectBuffer;
 
@@ -16,7 +15,7 @@ final class ResponseCursor implements Replay.Reader {
     private static final long REPLAY_LIMIT_NANOS = SECONDS.toNanos(1);
 
     private final Sessions sessions;
-    private final Connection connection;
+    private final Client connection;
     private final int sessionId;
     private final int epoch;
 
@@ -24,8 +23,7 @@ final class ResponseCursor implements Replay.Reader {
     private long newest;
     private long last = Long.MAX_VALUE;
     private boolean open;
-    /** Null once it has been sent. */
-    private LoginAccepted acceptance;
+    private long timelineId;
 
     /** 0 unless a replay is on its way. */
     private long replayFrom;
@@ -40,7 +38,7 @@ final class ResponseCursor implements Replay.Reader {
 
     private long urgentThrough;
 
-    ResponseCursor(Sessions sessions, Connection connection, int sessionId, int epoch, long first) {
+    ResponseCursor(Sessions sessions, Client connection, int sessionId, int epoch, long first) {
         this.sessions = sessions;
         this.connection = connection;
         this.sessionId = sessionId;
@@ -50,10 +48,9 @@ final class ResponseCursor implements Replay.Reader {
     }
 
     /** Nothing is sent before this. */
-    void open(String requestedSession, long loggedInNumber, Standing standing) {
+    void open(long loggedInNumber, Standing standing) {
         open = true;
-        acceptance =
-                LoginAccepted.answering(requestedSession, standing.verdict().timelineId(), next);
+        timelineId = standing.verdict().timelineId();
         int ordersLost = standing.ordersLost();
         if (ordersLost > 0) {
             urgentFrom = loggedInNumber - ordersLost - Replays.LONG;
@@ -84,11 +81,9 @@ final class ResponseCursor implements Replay.Reader {
         }
         // Only now is it certain that the first response can be had, and until now the login could still be refused.
         if (!connection.accepted()) {
-            connection.accept(acceptance.encode());
-            acceptance = null;
-            connection.tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
+            connection.accept(timelineId, next, epoch);
         }
-        sessions.sendResponse(connection, message, offset, length);
+        connection.respond(message, offset, length);
         next++;
     }
 

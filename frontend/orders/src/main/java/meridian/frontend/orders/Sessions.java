@@ -8,9 +8,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.soup.Notice.Code;
-import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The sessions that are logged in at this desk, and where their responses go. */
@@ -21,7 +19,6 @@ final class Sessions implements MessageHandler {
     private final Replays replays;
     private final Int2ObjectHashMap<LiveSession> live = new Int2ObjectHashMap<>(1_024, 0.4f);
     private final List<LiveSession> loggedOut = new ArrayList<>();
-    private final ExpandableArrayBuffer packet = new ExpandableArrayBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
 
@@ -84,7 +81,7 @@ final class Sessions implements MessageHandler {
 
     private void start(LoginAttempt attempt, long number, DirectBuffer message, int offset, int length) {
         int id = attempt.sessionId();
-        Connection connection = attempt.connection();
+        Client connection = attempt.connection();
         long first = attempt.firstResponse() == 0 ? number : attempt.firstResponse();
         ResponseCursor cursor = new ResponseCursor(this, connection, id, loggedIn.epoch(), first);
         LiveSession session =
@@ -107,7 +104,7 @@ final class Sessions implements MessageHandler {
      * so it reflects every change of password that was acknowledged before the client asked. Until then the client hears nothing.
      */
     private void checkAgain(LoginAttempt attempt, LiveSession session, long loggedInNumber) {
-        Connection connection = attempt.connection();
+        Client connection = attempt.connection();
         attempt.askStanding(replicas, () -> !connection.isClosed(), standing -> {
             if (!standing.verdict().admits()) {
                 attempt.tryAgain("the password has been changed, or the session disabled");
@@ -119,21 +116,18 @@ final class Sessions implements MessageHandler {
                         "response " + attempt.firstResponse() + " does not exist yet");
             } else if (!connection.isClosed()) {
                 session.flow().inherit(standing);
-                session.cursor().open(attempt.request().session(), loggedInNumber, standing);
+                session.cursor().open(loggedInNumber, standing);
             }
         });
-    }
-
-    void sendResponse(Connection connection, DirectBuffer message, int offset, int length) {
-        connection.send(packet, Soup.data(packet, Soup.SEQUENCED_DATA, message, offset, length));
-        if (Envelope.outcomeId(message, offset) != 0) {
-            connection.onOutcomeSent();
-        }
     }
 
     /** It is closed at the end of the cycle, unless the same record goes on to say that it was replaced. */
     void onLoggedOut(LiveSession session) {
         loggedOut.add(session);
+    }
+
+    void closeAll(Code code, String reason) {
+        new ArrayList<>(live.values()).forEach(session -> session.connection().close(code, 0, reason));
     }
 
     void remove(int sessionId) {

@@ -164,7 +164,7 @@ class BoundedWaitTest {
         long shed = crowd.traders.stream()
                 .mapToLong(trader -> trader.count(RejectReason.Overloaded))
                 .sum();
-        assertThat(shed + crowd.refusals()).isLessThan(10 * 3_000);
+        assertThat(shed + crowd.refusals()).isPositive().isLessThan(10 * 3_000);
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 

@@ -59,6 +59,10 @@ final class SteppedFrontEnd extends SteppedNode {
         }
     }
 
+    Sessions sessions() {
+        return desks.keySet().iterator().next().sessions();
+    }
+
     void kill() {
         frozen = true;
         desks.values().forEach(Network::close);
