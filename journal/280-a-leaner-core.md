@@ -48,6 +48,8 @@ Messages are still numbered and encoded by the deciding thread. The prototype mo
 
 The second thread helps only within a cycle. A standing pipeline would have shared the rings, the archive and the chain's history between two threads at all times, and would have added a hand-off to every quiet order.
 
+Letting it fill the archive lost output at each snapshot marker, until the outsider found that ([C9](bugs/C9-the-archive-lost-output-before-a-marker.md)).
+
 A cycle first read 2,048 records at once, which failed two tests. Roles' looks starved behind it (`RoleThreadsTest`), and a core that had stopped early had read past the digests that the stream keeps (`PoisonedRecordTest`). It now goes in steps of 256, and ends when a look waits. `MarginWatchTest` found that a hint for reading ahead could overflow and throw. Such hints must use only arithmetic that wraps.
 
 ## The roofline, and what is left

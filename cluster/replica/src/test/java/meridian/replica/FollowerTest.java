@@ -2,9 +2,18 @@ package meridian.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Network;
+import meridian.platform.node.LiveNode;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
@@ -13,11 +22,19 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.SnapshotMarkerEncoder;
+import meridian.replica.archive.ArchiveClient;
+import meridian.replica.archive.ArchiveWriter;
+import meridian.replica.archive.OutputArchive;
 import meridian.replica.output.OutputRing;
 import meridian.replica.output.RecentOutput;
 import meridian.replica.snapshot.SavedState;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FollowerTest {
     private static final int RECORDS = 1_000;
@@ -48,6 +65,84 @@ class FollowerTest {
         assertThat(responses).isEqualTo(RECORDS - 1);
     }
 
+    /** Chunks end at the markers, and in the small archive also by size, while the second thread is at work. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 1_024})
+    void theArchiveGetsEveryResponseOfTheCyclesInWhichItsChunksEnd(int megabytes, @TempDir Path directory) {
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.SNAPSHOTTER, 1)
+                .nodes(NodeRole.GATEWAY, 1)
+                .set(Setting.OUTPUT_ARCHIVE_MB, megabytes)
+                .build();
+        int records = 60_000;
+        int markers = 6;
+        long responses = records - markers - 1;
+        try (LiveNode snapshotter = LiveNode.embedded(cluster, "snapshotter-1");
+                LiveNode gateway = LiveNode.embedded(cluster, "gateway-1");
+                Network network = gateway.newNetwork()) {
+            CoreOutput output = new CoreOutput(64 << 20, snapshotter.background());
+            Follower follower = new Follower(
+                    SavedState.empty(output), 1, new Orders(records, records / markers), output, proposer -> false);
+            OutputArchive archive = OutputArchive.start(snapshotter, () -> true);
+            ArchiveWriter writer = archive.writerAfter(0, follower);
+            ArchiveClient client = new ArchiveClient(gateway, network);
+            output.connect(List.of(), writer);
+            long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+            while (archive.resumeAfter() != records) {
+                assertThat(System.nanoTime() - deadlineNanos).isNegative();
+                follower.apply(() -> false);
+                output.advanceArchive(follower.applied(), follower.applied());
+                network.poll(1_000_000);
+            }
+
+            Reading reading = new Reading();
+            while (reading.next <= responses && reading.faults.isEmpty()) {
+                assertThat(System.nanoTime() - deadlineNanos)
+                        .as("at response %d", reading.next)
+                        .isNegative();
+                if (reading.ended) {
+                    reading.ended = false;
+                    client.read(Channel.RESPONSE, 1, reading.next, 1_000, records, responses + 1, reading);
+                }
+                client.poll(System.nanoTime());
+                network.poll(1_000_000);
+            }
+            client.close();
+            writer.close();
+
+            assertThat(reading.faults).isEmpty();
+        }
+    }
+
+    private static final class Reading implements History.Reader {
+        final List<String> faults = new ArrayList<>();
+        long next = 1;
+        boolean ended = true;
+
+        @Override
+        public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+            if (number != next) {
+                faults.add(number + " came in place of " + next);
+            }
+            next = number + 1;
+        }
+
+        @Override
+        public boolean isWanted() {
+            return true;
+        }
+
+        @Override
+        public void onEnd() {
+            ended = true;
+        }
+
+        @Override
+        public void onGone(long oldestRetained) {
+            faults.add(next + " is gone");
+        }
+    }
+
     private static Follower follower(List<OutputRing> rings) {
         CoreOutput output = new CoreOutput(RING_BYTES, Runnable::run);
         output.connect(rings, null);
@@ -57,7 +152,18 @@ class FollowerTest {
     /** The genesis, and then orders that are each rejected. */
     private static final class Orders extends SilentTail {
         private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
+        private final int records;
+        private final int markerInterval;
         private long next = 1;
+
+        Orders() {
+            this(RECORDS, Integer.MAX_VALUE);
+        }
+
+        Orders(int records, int markerInterval) {
+            this.records = records;
+            this.markerInterval = markerInterval;
+        }
 
         @Override
         public void seek(long sequence) {
@@ -67,9 +173,13 @@ class FollowerTest {
         @Override
         public int poll(RecordHandler handler, int limit) {
             int count = 0;
-            for (; count < limit && next <= RECORDS; count++, next++) {
+            for (; count < limit && next <= records; count++, next++) {
                 MessageHeaderEncoder header = new MessageHeaderEncoder();
-                if (next == 1) {
+                boolean marker = next % markerInterval == 0;
+                if (marker) {
+                    Envelope.begin(new SnapshotMarkerEncoder(), header, payload, 0)
+                            .previousMarker(next - markerInterval);
+                } else if (next == 1) {
                     Envelope.begin(new GenesisEncoder(), header, payload, 0)
                             .rules((short) 1)
                             .witnesses(0, (short) 1);
@@ -77,7 +187,8 @@ class FollowerTest {
                     Envelope.begin(new NewOrderEncoder(), header, payload, 0).clientOrderId(next - 1);
                 }
                 int length = Envelope.HEADER_BYTES + payload.getShort(0);
-                handler.onRecord(next, 0, next == 1 ? RecordKind.SERVICE : RecordKind.REQUEST, 1, payload, 0, length);
+                handler.onRecord(
+                        next, 0, next == 1 || marker ? RecordKind.SERVICE : RecordKind.REQUEST, 1, payload, 0, length);
             }
             return count;
         }
