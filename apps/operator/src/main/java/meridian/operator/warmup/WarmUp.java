@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import meridian.operator.cluster.Await;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -48,7 +48,11 @@ public final class WarmUp {
         node.background().execute(() -> {
             try {
                 Result result = run(
-                        node.config().roles(), factories, node.cluster().keys().isPresent(), duration, over::isDone);
+                        node.config().roles(),
+                        factories,
+                        node.cluster().keys().isPresent(),
+                        duration,
+                        soFar -> over.isDone());
                 LOG.info("warmed up with {} requests and {} messages to clients", result.requests(), result.received());
             } catch (IOException | RuntimeException e) {
                 LOG.warn("could not warm up", e);
@@ -71,25 +75,26 @@ public final class WarmUp {
             Map<NodeRole, RoleFactory> factories,
             boolean withKeys,
             Duration duration,
-            BooleanSupplier stopping)
+            Predicate<Result> stopping)
             throws IOException {
         long startNanos = System.nanoTime();
         try (ScratchCluster cluster = new ScratchCluster(roles, factories, withKeys)) {
             ScratchClients clients = null;
-            long requests = 0;
+            Result soFar = new Result(0, 0);
             for (long spent = 0;
-                    spent < (requests < ENOUGH_REQUESTS ? LONGEST_OVERRUN : 1) && !stopping.getAsBoolean(); ) {
+                    spent < (soFar.requests() < ENOUGH_REQUESTS ? LONGEST_OVERRUN : 1) && !stopping.test(soFar); ) {
                 Await.pause(CHECK_INTERVAL);
                 if (cluster.isReady()) {
                     cluster.startTrading();
                 }
-                requests = cluster.requestsApplied();
+                long requests = cluster.requestsApplied();
                 if (clients == null && requests > ScratchMarket.MOST_OPENING_REQUESTS) {
                     clients = cluster.startClients();
                 }
+                soFar = new Result(requests, clients == null ? 0 : clients.received());
                 spent = (System.nanoTime() - startNanos) / duration.toNanos();
             }
-            return new Result(requests, clients == null ? 0 : clients.received());
+            return soFar;
         }
     }
 }

@@ -36,8 +36,12 @@ class WarmUpTest {
     void aRolesClientsAreServedFromTheScratchVenue(NodeRole role) throws IOException {
         assumeTrue(System.getProperty("os.name").equals("Linux"));
 
-        WarmUp.Result result =
-                WarmUp.run(Set.of(role), Roles.factories(Set.of(role)), false, Duration.ofMillis(2_500), () -> false);
+        WarmUp.Result result = WarmUp.run(
+                Set.of(role),
+                Roles.factories(Set.of(role)),
+                false,
+                Duration.ofSeconds(30),
+                soFar -> soFar.received() > 0);
 
         assertThat(result.received()).isPositive();
     }

@@ -296,7 +296,11 @@ public abstract class ClientConnection {
         if (nowNanos - hadRoomAtNanos > MAX_BACKED_UP_NANOS && link.isOpen()) {
             dropAsTooSlow();
         } else if (isLateToLogIn(nowNanos)) {
-            drop(Notice.Code.TIMED_OUT, "not logged in in time");
+            drop(
+                    Notice.Code.TIMED_OUT,
+                    login == null
+                            ? "not logged in in time"
+                            : "no replica behind this front end has checked the login; are they down?");
         }
         return work;
     }
