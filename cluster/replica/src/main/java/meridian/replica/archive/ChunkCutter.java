@@ -1,4 +1,5 @@
 package meridian.replica.archive;
+import meridian.core.DamagedStateException;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -24,6 +25,7 @@ final class ChunkCutter {
     private OutputBatch filling = new OutputBatch();
     private long wantedThrough;
     private long cutSequence;
+    private long writtenThrough;
     private long outputSequence;
 
     ChunkCutter(ChunkStore store, long afterSequence, int batchBytes, Sink sink) {
@@ -37,6 +39,9 @@ final class ChunkCutter {
     }
 
     void add(long sequence, long stream, long number, DirectBuffer message, int offset, int length) {
+        if (sequence <= writtenThrough) {
+            throw new DamagedStateException("output of record " + sequence + " came after its chunk had ended");
+        }
         endGapsThrough(sequence - 1);
         if (sequence <= cutSequence) {
             return; // A replay of what is archived already.
@@ -76,6 +81,7 @@ final class ChunkCutter {
         if (throughSequence > cutSequence) {
             filling = sink.onCut(store, new Span(cutSequence, throughSequence), filling);
             cutSequence = throughSequence;
+            writtenThrough = throughSequence;
         }
     }
 }

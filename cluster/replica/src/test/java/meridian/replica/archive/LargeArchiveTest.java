@@ -1,4 +1,5 @@
 package meridian.replica.archive;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,15 @@ class LargeArchiveTest {
 
         assertThat(store.holdings().all()).containsExactly(chunk(10, 20));
         assertThat(ours).exists();
+    }
+
+    @Test
+    void outputThatMissesItsChunkIsNotTakenForAReplay() throws IOException {
+        ChunkCutter cutter = new ChunkCutter(open(), 0, 1 << 20, (store, records, batch) -> new OutputBatch());
+        cutter.cut(10);
+
+        assertThatThrownBy(() -> cutter.add(10, BUSY, 1, new UnsafeBuffer(new byte[32]), 0, 32))
+                .hasMessageContaining("after its chunk had ended");
     }
 
     @Test
