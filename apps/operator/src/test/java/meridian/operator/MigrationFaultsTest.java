@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
 import meridian.migration.FileTrees;
 import meridian.migration.Migration;
 import meridian.migration.format6.OldNode;
@@ -273,7 +274,9 @@ class MigrationFaultsTest {
             if (file.endsWith("raft-meta")) {
                 contents.put(file, Files.readString(file).replaceAll("#.*", "").hashCode());
             } else if (!Files.isHidden(file)) {
-                contents.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+                CRC32C checksum = new CRC32C();
+                checksum.update(Files.readAllBytes(file));
+                contents.put(file, (int) checksum.getValue());
             }
         }
         return contents;

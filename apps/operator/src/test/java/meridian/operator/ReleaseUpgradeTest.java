@@ -53,7 +53,11 @@ class ReleaseUpgradeTest {
         expectAgreement();
 
         meridian("cluster-version --roll-back");
-        roll(older);
+        if (IN_FULL) {
+            roll(older);
+        } else {
+            restartAllOn(older);
+        }
         expectAgreement();
 
         if (IN_FULL) {
@@ -141,6 +145,14 @@ class ReleaseUpgradeTest {
     private void roll(Distribution target) {
         assertThat(new RollingUpgrade(cluster, target, line -> {}).run())
                 .isEqualTo(cluster.config().nodes().size());
+    }
+
+    /** Much quicker than a roll, and the older release has only the files to go by. */
+    private void restartAllOn(Distribution target) {
+        meridian("snapshot");
+        cluster.stop();
+        cluster.config().nodes().forEach(node -> cluster.start(node.name(), target));
+        cluster.awaitReady(PATIENCE);
     }
 
     private void killTheLeader() {

@@ -1,8 +1,8 @@
 package meridian.replica.archive;
-import meridian.core.DamagedStateException;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import meridian.core.DamagedStateException;
 import org.agrona.DirectBuffer;
 
 /**
