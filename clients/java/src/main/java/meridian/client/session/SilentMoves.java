@@ -21,7 +21,7 @@ final class SilentMoves {
     /** How much longer than usual it now puts up with silence. */
     long extraPatienceNanos(long nowNanos) {
         int moves = recent(nowNanos);
-        return moves < FREE ? 0 : (2 * OrderEntry.PATIENCE_NANOS << moves - FREE) - OrderEntry.PATIENCE_NANOS;
+        return moves < FREE ? 0 : ((2 * OrderEntry.PATIENCE_NANOS) << (moves - FREE)) - OrderEntry.PATIENCE_NANOS;
     }
 
     private int recent(long nowNanos) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@SuppressWarnings("AddressSelection") // The hosts are numbers, as the child is given them.
 class DeathNoticesTest {
     private static final long SECRET = 4711;
     private static final long CATCHES_USR1 = 1 << 9;
@@ -86,7 +87,7 @@ class DeathNoticesTest {
         try {
             return Files.readAllLines(Path.of("/proc/" + child.pid() + "/status")).stream()
                     .anyMatch(line -> line.startsWith("SigCgt:")
-                            && (Long.parseUnsignedLong(line.split("\t")[1], 16) & CATCHES_USR1) != 0);
+                            && (Long.parseUnsignedLong(line.split("\t", -1)[1], 16) & CATCHES_USR1) != 0);
         } catch (IOException gone) {
             return false;
         }

@@ -21,8 +21,6 @@ final class TlsLayer {
     /** A socket whose peer has gone is read even during a pause. */
     private static final int MOST_WAITING_BYTES = 2 * Buffers.LARGEST_READ_BYTES;
 
-    private static final Runnable NOTHING = () -> {};
-
     private final FramedLink link;
     private final Buffers buffers;
     private final InetSocketAddress port;
@@ -36,7 +34,7 @@ final class TlsLayer {
     /** While set, the records belong to another thread. */
     private boolean stepping;
 
-    private Runnable withdrawStep = NOTHING;
+    private Runnable withdrawStep = () -> {};
     private Future<?> deadline;
     private boolean connected;
     private boolean secured;
@@ -175,7 +173,7 @@ final class TlsLayer {
 
         private void finish() {
             stepping = false;
-            withdrawStep = NOTHING;
+            withdrawStep = () -> {};
             if (link.hasEnded()) {
                 release();
                 return;
