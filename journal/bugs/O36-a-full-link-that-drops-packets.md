@@ -1,0 +1,18 @@
+# O36: A full link to the clients that drops packets makes outcomes late
+
+Status: open.
+
+Found by: shaping a benchmark's traffic with `tc`, as [journal 291](../291-storms-of-connections.md) describes.
+
+## How it showed
+
+At about one and a half times what the link carried, 21,000 outcomes took over 2 s, and one took 32 s. None was wrong or lost.
+
+## Cause
+
+Probably this. The link's queue is shorter than a client's window, so a session whose packets get through sees no reason to send less. One whose packets are lost waits for TCP, whose rests double.
+Thousands of connections with a packet each in flight are below what TCP's own control can slow down.
+
+## Still open
+
+Clients would have to send fewer packets when they meet loss, or desks write less often when their sockets retransmit. No test in the suite shows it, because the simulated link queues and never drops.
