@@ -28,7 +28,6 @@ class StormTest {
                 .mapToLong(number -> venue.frontEnd(number).gauge("connections"))
                 .sum();
 
-        System.out.println("MARK outage " + (dialsEach(crowd) - before) + " " + connections);
         assertThat(dialsEach(crowd) - before).isLessThan(4);
         assertThat(connections).isLessThan(4 * SESSIONS);
         assertThat(crowd.traders).allMatch(trader -> trader.logins == 1);
@@ -53,7 +52,6 @@ class StormTest {
         Crowd crowd = new Crowd(venue, SESSIONS);
         venue.frontEnds().forEach(SteppedFrontEnd::kill);
         crowd.trade(1, 10_000);
-        System.out.println("MARK dead " + dialsEach(crowd));
         assertThat(dialsEach(crowd)).isLessThan(120);
 
         IntStream.rangeClosed(1, 6).forEach(venue::restart);
@@ -77,7 +75,6 @@ class StormTest {
             venue.runMillis(50);
         }
 
-        System.out.println("MARK silence " + alice.logins);
         assertThat(alice.logins).isBetween(4, 8);
     }
 
@@ -92,7 +89,6 @@ class StormTest {
 
         crowd.trade(40, 15_000);
 
-        System.out.println("MARK link " + crowd.worstWaitMillis() + " " + dialsEach(crowd));
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
         assertThat(crowd.traders).allMatch(trader -> trader.logins == 1);
         assertThat(crowd.traders.stream()
