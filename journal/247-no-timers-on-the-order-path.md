@@ -54,6 +54,7 @@ A log of our own, with several writes in flight, is the next step.
 
 An idle `./meridian up` took 1.5 processors a minute after its start, **against a goal of 0.25.** The naps were never the main cost. It had 14,000 wake-ups a second of about 100 µs each:
 consensus 0.25, the compilers 0.24, desks 0.20, and the rest spread thinly over statuses, pings and the Raft entries of ticks and announcements. Idle desks now step every 25 ms instead of every 2.
+On eight shared processors, that took the desks from 1,070 wake-ups a second to 350, and with the notices the whole cluster from 11,300 to 8,500. Processor time there did not fall: it was 1.2 before and 1.9 after, with other work beside both runs and two more processes in the second.
 The rest needs slower heartbeats, on which the detection of faults depends, so we left it.
 
 The gateway role and delivery are not the bottleneck. In one run each at b6416c64 on a busy host, the busiest gateway thread used 0.18 of a processor on `peak.toml`, and 0.12 on `twice-the-peak.toml`, where the core gave way.
