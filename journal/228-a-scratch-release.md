@@ -24,6 +24,7 @@ All were at 2,000 orders a second, with twelve nodes on eight shared processors.
 |---|---|
 | While a whole test suite had priority on the same processors | It ran out of its 20 minutes in the third roll |
 | Beside other tests | Passed. The longest wait of 946,717 orders was 1,473 ms. The library refused 3,704 and the venue rejected 7,659, for reasons that this run did not record. Only shedding is now allowed |
+| Beside other tests, at 5e8d4e24, with the leaner core and the new admission | Passed. The longest wait of 810,382 orders was 990 ms. The library refused 325, and none was rejected |
 
 ## What it found
 
