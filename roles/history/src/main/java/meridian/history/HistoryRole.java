@@ -46,6 +46,10 @@ public final class HistoryRole implements Duty {
 
     private final Node node;
     private final Feeder relays;
+
+    /** Links of their own, since word of the head would wait behind the blocks that wait for a checkpoint near it. */
+    private final Feeder heads;
+
     private final Mailbox mailbox;
     private final PeerClient peers;
     private final Checkpoints checkpoints = new Checkpoints();
@@ -72,6 +76,7 @@ public final class HistoryRole implements Duty {
                 .map(NodeConfig::peerAddress)
                 .toList();
         relays = new Feeder(node.clock(), network, addresses, Source::isConfirmed);
+        heads = new Feeder(node.clock(), network, addresses, Source::isConfirmed);
         mailbox = new Mailbox(network);
         peers = new PeerClient(network, node.clock());
         survey = new WitnessSurvey(node, peers, checkpoints);
@@ -94,7 +99,8 @@ public final class HistoryRole implements Duty {
         int work = mailbox.poll();
         peers.expire(nowNanos);
         followTimelines(nowNanos);
-        survey.poll(nowNanos, relays.head(nowNanos), timelines);
+        heads.follow(1, false, nowNanos);
+        survey.poll(nowNanos, heads.head(nowNanos), timelines);
         try {
             work += replay == null ? start(nowNanos) : follow(nowNanos);
         } catch (RuntimeException e) {
@@ -112,11 +118,12 @@ public final class HistoryRole implements Duty {
     @Override
     public void close() {
         relays.close();
+        heads.close();
         database.close();
     }
 
     private void followTimelines(long nowNanos) {
-        Timelines venue = relays.currentTimelines(nowNanos);
+        Timelines venue = heads.currentTimelines(nowNanos);
         if (venue == null || venue.currentId() == timelines.currentId() || starting != null) {
             return;
         }
