@@ -52,3 +52,5 @@ One PostgreSQL process takes all the rows, and is 97% busy while the role catche
 The guess that parsing was the cost was wrong: the indexes take two thirds, and the binary format's gain is lost in the noise. So batches stay CSV, and are sorted. The floor without indexes is 1.5 µs a row. A whole crash takes 6.2 µs a row, as the indexes grow, which is 143,000 rows a second or about 75,000 records.
 
 The first run on real processes had a longest lag of 42 s, but proves less than it seems: that venue, laid out by `up` and without a warm-up, shed 63% of the requests and failed the benchmark, so there were only 14.3 million rows. Hence the tape in `experiments/history-work-off`.
+
+At 40,000 requests a second with one relay, the lag grew to 7.8, 6.2 and 5.3 s in three runs while PostgreSQL was mostly idle. The role heard of the head on the link that brought its blocks, which pauses at 2 MB, and it reads only up to a checkpoint near that head. So it could take only 2 MB a second. A second relay had hidden that. It now has links of their own for the head, and the lag stayed within 2.0 s. No test covers this, since it shows only as speed.
