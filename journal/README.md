@@ -251,11 +251,16 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [282](282-a-footprint-that-follows-holdings.md) A footprint that follows holdings, and the allowance for sweeps
 - [290](290-one-rule-of-admission.md) One rule of admission
 - [291](291-storms-of-connections.md) Storms of connections
+- [292](292-what-is-left-in-a-desk.md) What is left in a desk's processor time
 
 ## History and the web
 
 - [232](232-the-history-role.md) A history role that nobody waits for
 - [233](233-the-web-server-is-a-client.md) The web server is a client of the venue
+
+## The build, and the check of the promises
+
+- [204](204-a-quick-build.md) A quicker build
 
 ## Bugs
 
@@ -267,6 +272,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
+- [O36](bugs/O36-a-full-link-that-drops-packets.md) A full link to the clients that drops packets makes outcomes late
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
 - [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
@@ -295,6 +301,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 ### Fixed
 
 - [C6](bugs/C6-a-late-load-passed.md) A run could pass with waits of over 2 s, if the load had sent those requests late
+- [C9](bugs/C9-the-archive-lost-output-before-a-marker.md) The archive lost the output just before each snapshot marker
 - [D1, D11, S12](bugs/D1-an-election-during-a-change-of-members.md) An election during a change of members replaced an acknowledged order, and a set that could not work was accepted
 - [D2](bugs/D2-a-failed-fsync-was-believed.md) After a failed fsync, a restarted sequencer acknowledged what was not on its disk
 - [D3, D12](bugs/D3-the-archive-was-overwritten.md) Archiving a segment could overwrite the archive's first file, and halted the node if the archive had been moved
