@@ -272,9 +272,7 @@ public final class RelayTail implements StreamTail {
     }
 
     private boolean isAdmitted() {
-        if (block.timelineId() != timelines.currentId()) {
-            learnTimelines();
-        }
+        learnTimelines(); // Another relay may just have heard that this block was given up.
         return timelines.admits(block);
     }
 
