@@ -14,11 +14,13 @@ import meridian.protocol.sbe.Side;
  * in a tight loop. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
-    /** The most that may be expected at once. It leaves room for the orders of the longest sweep. */
+    /** The most that may be expected at once. */
     private static final int REQUESTS = 256;
 
     /** The most open orders that are fetched, for each request on average. */
-    private static final int ORDERS = 4;
+    private static final int ORDERS = 3;
+
+    private static final int FIRST_STEPS = 8;
 
     private final Instruments instruments;
     private final Accounts accounts;
@@ -105,7 +107,7 @@ public final class Prefetch {
             listPlaced();
             listReplaced();
             owners.clear();
-            fetchAroundChanged();
+            fetchAroundChanged(ORDERS * (placing.size + changing.size));
         }
         owners.clear();
         placing.clear();
@@ -113,16 +115,21 @@ public final class Prefetch {
         books.clear();
     }
 
-    /** For a walk down one side of a book that no request announces. */
-    public void beforeSweep(Instrument instrument, Side restingSide, long limit, long quantity) {
+    /** After 8 steps, 16, 32 and so on. A walk that then reads twice as many ahead cannot waste much more than it uses. */
+    public static boolean isDueAfter(int steps) {
+        return steps >= FIRST_STEPS && Integer.bitCount(steps) == 1;
+    }
+
+    /** For a walk down one side of a book that no request announces. It fetches no more than so many orders. */
+    public void beforeSweep(Instrument instrument, Side restingSide, long limit, long quantity, int most) {
         sweeps.expect(instrument, restingSide, limit, quantity);
-        fetchAroundChanged();
+        fetchAroundChanged(most);
     }
 
     /** The same for a walk that only reads the orders. */
-    public void beforeWalk(Instrument instrument, Side restingSide, long limit, long quantity) {
-        sweeps.expect(instrument, restingSide, limit, quantity);
-        sweeps.run(changed, capacity);
+    public void beforeWalk(Instrument instrument, Side restingSide, long limit, int most) {
+        sweeps.expect(instrument, restingSide, limit, Long.MAX_VALUE);
+        sweeps.run(changed, Math.min(most, capacity));
         changed.clear();
     }
 
@@ -130,7 +137,7 @@ public final class Prefetch {
         for (int index = 0; index < rows.size; index++) {
             changed.add(rows.values[index]);
         }
-        fetchAroundChanged();
+        fetchAroundChanged(0);
     }
 
     private void listPlaced() {
@@ -174,10 +181,10 @@ public final class Prefetch {
         return 0;
     }
 
-    private void fetchAroundChanged() {
+    private void fetchAroundChanged(int most) {
         int joinedRings = rings.size();
 
-        sweeps.run(changed, capacity);
+        sweeps.run(changed, Math.min(most, capacity));
         listAroundChanged();
         orders.touch(neighbours, 0);
         orders.touch(secondLines, 1);

@@ -5,8 +5,8 @@ import meridian.protocol.sbe.Side;
 
 /**
  * The part of a {@link Prefetch} that finds the resting orders which takers will meet. All the takers on one side of one
- * book count as one <i>sweep</i>, since each begins where the last ended. It first finds the levels that the sweeps will reach,
- * and then walks all their queues side by side.
+ * book count as one <i>sweep</i>, since each begins where the last ended. In each round every sweep enters one more level,
+ * and every queue that has been entered gives one more order.
  */
 final class SweepPrefetch {
     private final Orders orders;
@@ -65,6 +65,7 @@ final class SweepPrefetch {
     void run(Numbers makers, int most) {
         while (sweeps.size > 0 && makers.size + queues.size + sweeps.size <= most) {
             enterLevels();
+            meetOrders(makers);
         }
         while (queues.size > 0 && makers.size + queues.size <= most) {
             meetOrders(makers);

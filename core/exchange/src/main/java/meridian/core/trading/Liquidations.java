@@ -4,7 +4,6 @@ import meridian.core.state.Account;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
-import meridian.core.state.Prefetch;
 import meridian.core.state.RollCallQueue;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
@@ -48,7 +47,6 @@ public final class Liquidations {
     private final Account account;
     private final Position position;
     private final Closeout closeout;
-    private final Prefetch prefetch;
     /** Of the roll call in hand. */
     private long mostWork;
 
@@ -72,7 +70,6 @@ public final class Liquidations {
         this.account = new Account(state.accounts);
         this.position = new Position(state.positions);
         this.closeout = new Closeout(state);
-        this.prefetch = state.prefetch;
     }
 
     public void onLiquidate(LiquidateDecoder proposal) {
@@ -209,10 +206,6 @@ public final class Liquidations {
 
     private void close(Instrument perpetual, int[] counterparties) {
         Order order = closeout.ticket.order;
-        if (state.books.crosses(perpetual, order.side(), order.price())) {
-            Side resting = Sides.opposite(order.side());
-            prefetch.beforeSweep(perpetual, resting, order.price(), closeout.wantedAt(perpetual.bestPrice(resting)));
-        }
         matching.sweep(closeout.ticket, closeout.wanted);
         if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
             return;

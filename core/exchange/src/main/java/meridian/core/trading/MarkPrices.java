@@ -80,14 +80,7 @@ final class MarkPrices {
                 pricing.impactNotional(perpetual.id()),
                 perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
         long standingSince = pricing.feedNumberAtIndex(perpetual.id());
-        long lapsing = index + Sides.signed(side, perpetual.lapseDistance());
-        if (books.crosses(perpetual, Sides.opposite(side), lapsing)) {
-            prefetch.beforeSweep(perpetual, side, lapsing, Long.MAX_VALUE);
-        }
-        if (books.crosses(perpetual, Sides.opposite(side), index)) {
-            long lots = missing / perpetual.up(index, perpetual.lotSize()) + 1;
-            prefetch.beforeWalk(perpetual, side, index, lots * perpetual.lotSize());
-        }
+        int lapsed = 0;
         int row = books.first(perpetual, side);
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {
             long price = order.moveTo(row).price();
@@ -95,8 +88,14 @@ final class MarkPrices {
                 break;
             }
             row = books.behind(order);
+            if (Prefetch.isDueAfter(visited)) {
+                prefetch.beforeWalk(perpetual, side, index, 2 * visited);
+            }
             if (Risk.hasLapsed(perpetual, order)) {
                 cancels.cancel(order.row(), CancelReason.MarkMoved);
+                if (Prefetch.isDueAfter(++lapsed)) {
+                    prefetch.beforeSweep(perpetual, side, index, Long.MAX_VALUE, 2 * lapsed);
+                }
                 continue;
             }
             // An order that is shown only as each index price arrives is no offer to trade either.

@@ -31,8 +31,8 @@ final class Matching {
     /** Well over what those meetings take, so that one session's sweeps cannot fill the venue even if it has no rate limit. */
     private static final long LEAST_NANOS_PER_UNIT = 80_000;
 
-    /** A sweep that gets this far may have outrun what was read ahead for its request. */
-    private static final int MEETINGS_OF_A_LONG_SWEEP = 48;
+    /** A trader's sweep that gets this far may have outrun what was read ahead for its request. */
+    private static final int MEETINGS_OF_A_LONG_SWEEP = 32;
 
     private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
 
@@ -119,8 +119,9 @@ final class Matching {
             if (takes(incoming, wanted) == 0) {
                 break;
             }
-            if (++meetings == MEETINGS_OF_A_LONG_SWEEP && !incoming.order.isImposed()) {
-                prefetch.beforeSweep(instrument, resting.order.side(), limit, incoming.order.open());
+            boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || incoming.order.isImposed();
+            if (unforeseen && Prefetch.isDueAfter(meetings)) {
+                prefetch.beforeSweep(instrument, resting.order.side(), limit, incoming.order.open(), 2 * meetings);
             }
             if (Risk.hasLapsed(instrument, resting.order)) {
                 cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
