@@ -274,6 +274,7 @@ public final class Core extends ExchangeView implements RecordHandler {
 
     /** Equal states give equal bytes. If this throws, what was written is no snapshot and will not load. */
     public void writeSnapshot(OutputStream out) throws IOException {
+        state.store.scrub(Math.toIntExact(records())); // A damaged row may since have been freed.
         Snapshot.write(state.store, savedColumns(), chain(), out);
     }
 
