@@ -52,6 +52,14 @@ Letting it fill the archive lost output at each snapshot marker, until the outsi
 
 A cycle first read 2,048 records at once, which failed two tests. Roles' looks starved behind it (`RoleThreadsTest`), and a core that had stopped early had read past the digests that the stream keeps (`PoisonedRecordTest`). It now goes in steps of 256, and ends when a look waits. `MarginWatchTest` found that a hint for reading ahead could overflow and throw. Such hints must use only arithmetic that wraps.
 
+## Reading too far ahead
+
+The steps above were tuned on tapes in which nothing is late. In an overloaded venue, reading ahead took 57% of the witnesses' time, and the venue executed less than the release did. Each batch, liquidation and new mark could fetch up to 1,024 orders, on a guess at which would be met or had lapsed.
+
+A batch now fetches at most three for each request. Any other walk reads twice as far ahead as it has come, from its eighth step on. In one pair of runs of the whole `crash.toml`, the venue executed 116,000 a second before and 206,000 after, and late outcomes fell from 5,096 to none. Both runs failed, the second because the load was late. We should have run the whole venue before trusting the tapes.
+
+This step came after the long comparison below. The recorded histories show that it keeps the chain.
+
 ## The roofline, and what is left
 
 A record in the fall touches about 21 cache lines, counted by hand, against the prototype's 15. Independent loads cost 6 to 10 ns here, so memory allows about 200 ns. On a state that fits the cache the earlier core took 984 ns, this one 698 and the prototype about 320. So neither half is near its bound.
