@@ -20,6 +20,7 @@ The longest classes are the simulation's `PlantedBugsTest` and the operator's `L
 
 Tests now share their processors, and several that had always passed failed under that load: `RoleThreadsTest`, `RejoinTest`, `WrongRelayTest`, `ForeignRelayTest`, `MaintenanceTest` and `MigrationTest`.
 Most were races in fixtures, and one was a command that gave up on a slow peer. `MemberChangeTest`, `DurabilityTest` and `FailoverTest` each failed once with the load average above 130.
+The load also showed a real fault, [R34](bugs/R34-a-replica-learned-of-a-timeline-late.md).
 
 ## Linting
 

@@ -261,6 +261,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## The build, and the check of the promises
 
 - [204](204-a-quick-build.md) A quicker build
+- [300](300-the-check-of-release-0-3-0.md) The check of release 0.3.0
+- [301](301-runs-of-the-outsider-for-0-3-0.md) Runs of the outsider for 0.3.0
 
 ## Bugs
 
