@@ -61,7 +61,7 @@ the Java library's refusal of plain TCP, PostgreSQL and `meridian web`. The outs
 
 ## Changed tests
 
-Every removed or altered line of a test from a8213a42 to 5b2bb7bb was read, but for a few lines of the audit and the bodies of deleted files, whose cases were compared by name. Most follow a rule that changed on purpose, or went with the code that they tested. Three claim less than they did:
+Every removed or altered line of a test from a8213a42 to 315578b7 was read, but for a few lines of the audit and the bodies of deleted files, whose cases were compared by name. Most follow a rule that changed on purpose, or went with the code that they tested. Three claim less than they did:
 
 - `BoundedWaitTest.windowsCostTheVenueNoOrders` now counts at the end of the overload, and not a second later. In the old form it failed by 3.4%.
 - `WarmUpTest` now waits up to 30 s for its clients to be served, where the warm-up had 2.5 s.

@@ -1,6 +1,6 @@
 # Runs of the outsider for 0.3.0
 
-These are all the runs of [the check](300-the-check-of-release-0-3-0.md), in the order in which they ended. They shared 12 processors with builds and tests, and those were 65 to 99% busy.
+These are all the runs of [the check](300-the-check-of-release-0-3-0.md), in the order in which they ended. They shared 12 processors with builds and tests, and those were mostly over 80% busy.
 So a time that was missed here proves little, and the rates are far below peak. Runs with `migrate` used the outsider of a8213a42, and those with `poisoned` a core that throws on one quantity. Neither act is in the repository.
 
 | Commit | Schedule and options | Wrong answers, or checks that failed with them | Times missed | Why |
@@ -47,3 +47,5 @@ So a time that was missed here proves little, and the rates are far below peak. 
 | 24fd7a19 | `wild seed=832 rate=3000 disks=ext4 acts=3 funding_seconds=1 price_feeds=3 firms_reject=1 passwords=1 slow_readers=1 library=1` | none | none |  |
 | 5b2bb7bb | `leader-killed,replica-corrupted,machine-cut-off,front-end-paused,witnesses-wiped-in-turn seed=833 rate=10000 sessions=1000 relays=1 tls=1 settings=recent_output_mb=8` | none | none |  |
 | 5b2bb7bb | `safeguards seed=834` | none | none |  |
+| 1b9e7ac6 | `lost-quorum seed=835 rate=1500 relays=1` | none | none |  |
+| 315578b7 | `power seed=841 rate=1500 sessions=400 tls=1 relays=1 library=1 funding_seconds=1` | none | `late`, `slow-recovery` |  |
