@@ -60,6 +60,10 @@ A batch now fetches at most three for each request. Any other walk reads twice a
 
 This step came after the long comparison below. The recorded histories show that it keeps the chain.
 
+## The gain that did not carry over
+
+In turns, the deciding thread was 1.6 to 1.7 times as fast as the core just before this work. Against a8213a42, `bench --core-only` then gave 1.13 times in the crash, and nothing on the other two workloads. We have not found out why. The turns used only the start of the fall, and their base already had this release's longer messages and new rules. They had no hand-offs between threads, and they read further ahead than the final code. Timing `--threads 1,2` is the first thing to try.
+
 ## The roofline, and what is left
 
 A record in the fall touches about 21 cache lines, counted by hand, against the prototype's 15. Independent loads cost 6 to 10 ns here, so memory allows about 200 ns. On a state that fits the cache the earlier core took 984 ns, this one 698 and the prototype about 320. So neither half is near its bound.
