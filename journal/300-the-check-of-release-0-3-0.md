@@ -2,7 +2,7 @@
 
 ## The problem
 
-This round changed what clients see: timelines, declared feeds, statements, one FIX session for each engine, and sums. The outsider could no longer log in,
+This release changed what clients see: timelines, declared feeds, statements, one FIX session for each engine, and sums. The outsider could no longer log in,
 and nobody but their authors had tried the fixes. This entry has what was tried from outside, and what it found. [301](301-runs-of-the-outsider-for-0-3-0.md) lists every run.
 
 ## Keeping the outsider as strict

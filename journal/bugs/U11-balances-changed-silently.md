@@ -14,7 +14,7 @@ A fill named only its fee, though it also settles funding and realises profit. D
 
 ## Fix
 
-A fill names its proceeds, its funding and the new balance. Every other change goes through `AccountUpdates.credit`, which tells the account's sessions and its clearing firm. `VenueQuery` and `meridian treasury` show the fees. See [journal 236](../236-reporting-every-change-of-a-balance.md).
+A fill names its proceeds, its funding and the new balance. Every other change goes through `AccountUpdates.credit`, which tells the account's sessions and its clearing firm. `VenueQuery` and `meridian treasury` show the fees.
 
 ## Test
 

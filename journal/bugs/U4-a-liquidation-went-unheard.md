@@ -14,7 +14,7 @@ Responses about an account had one fixed recipient.
 
 ## Fix
 
-Every enabled session of the account gets `Liquidated`. The fills go to the first of those, and the others get one `PositionChanged` that sums them up. The same holds for an account that is deleveraged or settled. See [journal 236](../236-reporting-every-change-of-a-balance.md).
+Every enabled session of the account gets `Liquidated`. The fills go to the first of those, and the others get one `PositionChanged` that sums them up. The same holds for an account that is deleveraged or settled.
 
 ## Test
 
