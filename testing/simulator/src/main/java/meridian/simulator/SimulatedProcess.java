@@ -27,6 +27,7 @@ public final class SimulatedProcess implements Clock {
     private long clockErrorNanos;
     private int pauses;
     private boolean alive = true;
+    private boolean failed;
 
     /** @param oversleepNanos an idle duty wakes up to this much late, which also keeps a run cheap */
     public SimulatedProcess(
@@ -73,6 +74,10 @@ public final class SimulatedProcess implements Clock {
 
     /** Reported in an event of its own, since the caller may be inside a future that would swallow an exception. */
     void fail(Throwable failure) {
+        if (failed) {
+            return; // A real process would not have come back from its first halt.
+        }
+        failed = true;
         kill();
         scheduler.after(0, () -> onFailure.accept(failure));
     }
