@@ -56,7 +56,7 @@ A cycle first read 2,048 records at once, which failed two tests. Roles' looks s
 
 The steps above were tuned on tapes in which nothing is late. In an overloaded venue, reading ahead took 57% of the witnesses' time, and the venue executed less than the release did. Each batch, liquidation and new mark could fetch up to 1,024 orders, on a guess at which would be met or had lapsed.
 
-A batch now fetches at most three for each request. Any other walk reads twice as far ahead as it has come, from its eighth step on. In one pair of runs of the whole `crash.toml`, the venue executed 116,000 a second before and 206,000 after, and late outcomes fell from 5,096 to none. Both runs failed, the second because the load was late. We should have run the whole venue before trusting the tapes.
+A batch now fetches at most three for each request. Any other walk reads twice as far ahead as it has come, from its eighth step on. In one pair of runs of the whole `crash.toml`, the venue executed 116,000 a second before and 206,000 after, and late outcomes fell from 5,096 to none. Neither run passed, the second because the load was late. We should have run the whole venue before trusting the tapes.
 
 This step came after the long comparison below. The recorded histories show that it keeps the chain.
 
