@@ -13,7 +13,7 @@
 
 ## What is left
 
-The suite took about 13,000 processor-seconds before this release's tests were added, which is seven minutes of 32 processors at best.
+From a fresh clone of 86728ad9, `testing/run` took 552 s on 32 processors, with the linters beside it. The suite took about 13,000 processor-seconds before this release's tests were added, which is seven minutes of 32 processors at best.
 The longest classes are the simulation's `PlantedBugsTest` and the operator's `LiveUpgradeTest`. The checks of time come after all that, since they must run alone.
 
 ## What it cost
