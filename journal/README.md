@@ -238,6 +238,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 ## Carrying the crash, and short waits
 
+- [218](218-a-quicker-failover.md) A dead leader is noticed in milliseconds, but the goals for a failover are missed
+- [220](220-tls-on-plain-sockets.md) TLS is a layer of the link, with BoringSSL
 - [247](247-no-timers-on-the-order-path.md) No timers on the order path
 - [248](248-witnesses-stay-behind-the-relays.md) Witnesses stay behind the relays, and the replica still certifies
 - [250](250-a-benchmark-that-can-be-missed.md) A benchmark that can be missed
