@@ -463,6 +463,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [R32](bugs/R32-a-sound-relay-followed-a-forked-one.md) A sound relay followed one whose history had parted from the venue's
 - [R33](bugs/R33-a-front-end-outlived-given-up-records.md) A front end that outlived given-up records joined two histories
 - [R34](bugs/R34-a-replica-learned-of-a-timeline-late.md) A replica learned of a new timeline up to 25 ms late
+- [R35](bugs/R35-two-relays-on-sibling-branches.md) A replica flipped between two relays on sibling branches
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded

@@ -40,6 +40,7 @@ public final class RelayTail implements StreamTail {
     private final List<LocalRelay> passedOver = new ArrayList<>();
 
     private final RelayConnection[] connections;
+    private final KnownTimelines timelines;
     private final Detour detour;
     private final Block block = new Block();
     private final RecordCursor records = new RecordCursor();
@@ -57,7 +58,6 @@ public final class RelayTail implements StreamTail {
     private boolean chained;
     private long openFirstSequence;
     private long lastDigest;
-    private Timelines timelines = Timelines.NONE;
     /** That of the last block opened since a seek. */
     private long openTimelineId = Timelines.NO_ID;
 
@@ -83,7 +83,8 @@ public final class RelayTail implements StreamTail {
         }
         this.relays = local.toArray(LocalRelay[]::new);
         this.connections = all.toArray(RelayConnection[]::new);
-        this.detour = new Detour(node, network, () -> timelines.currentId());
+        this.timelines = new KnownTimelines(relays, this::haltIfAbandoned);
+        this.detour = new Detour(node, network, () -> timelines.get().currentId());
         this.upkeepNanos = nowNanos - UPKEEP_NANOS;
     }
 
@@ -141,41 +142,20 @@ public final class RelayTail implements StreamTail {
 
     @Override
     public Optional<Timelines> timelines() {
-        if (isInTouch()) {
-            learnTimelines();
-            for (LocalRelay relay : relays) {
-                if (relay.isCurrent() && relay.timelines().currentId() == timelines.currentId()) {
-                    return Optional.of(timelines);
-                }
-            }
-        }
-        return Optional.empty();
+        return isInTouch() ? timelines.current() : Optional.empty();
     }
 
     @Override
     public long timelineAt(long sequence) {
-        return timelines.idAt(sequence);
-    }
-
-    /** A relay that is dead or cut off may be out of date, so it can add timelines, but take none away. */
-    private void learnTimelines() {
-        for (LocalRelay relay : relays) {
-            if (relay.isConfirmed() && relay.timelines().currentId() != timelines.currentId()) {
-                Timelines told = relay.timelines();
-                if (told.continues(timelines) || (relay.isCurrent() && !timelines.continues(told))) {
-                    timelines = told;
-                    haltIfAbandoned();
-                }
-            }
-        }
+        return timelines.get().idAt(sequence);
     }
 
     /** Its state, its files and what its roles keep all rest on those records. Only a start judges them afresh. */
-    private void haltIfAbandoned() {
+    private void haltIfAbandoned(Timelines told) {
         if (openTimelineId != Timelines.NO_ID
-                && timelines.judge(openTimelineId, openFirstSequence) == Verdict.OTHER_HISTORY) {
+                && told.judge(openTimelineId, openFirstSequence) == Verdict.OTHER_HISTORY) {
             node.halt("it has applied records up to " + (records.nextSequence() - 1)
-                    + " that the venue has given up, which is now in " + timelines + ". Start it again");
+                    + " that the venue has given up, which is now in " + told + ". Start it again");
         }
     }
 
@@ -271,13 +251,8 @@ public final class RelayTail implements StreamTail {
         return fits || !chained;
     }
 
-    private boolean isAdmitted() {
-        learnTimelines(); // Another relay may just have heard that this block was given up.
-        return timelines.admits(block);
-    }
-
     private boolean openIfChained(long sequence) {
-        if (!followsOn(sequence) || !isAdmitted()) {
+        if (!followsOn(sequence) || !timelines.admits(block)) {
             return false;
         }
         chained = true;
@@ -286,7 +261,7 @@ public final class RelayTail implements StreamTail {
         passedOver.clear();
         recent.add(block);
         openFirstSequence = block.firstSequence();
-        openTimelineId = timelines.idAt(openFirstSequence);
+        openTimelineId = timelines.get().idAt(openFirstSequence);
         lastDigest = block.digest();
         opened.addLong(openFirstSequence);
         opened.addLong(lastDigest);
@@ -300,7 +275,7 @@ public final class RelayTail implements StreamTail {
             // Nothing vouches for this number, so it is never kept longer than a relay says it.
             head = detour.head();
             for (LocalRelay relay : relays) {
-                head = isOutdated(relay) ? head : Math.max(head, relay.head());
+                head = timelines.isOutdated(relay) ? head : Math.max(head, relay.head());
             }
         }
         return head;
@@ -324,14 +299,9 @@ public final class RelayTail implements StreamTail {
     private long newestLocalSequence() {
         long newest = 0;
         for (LocalRelay relay : relays) {
-            newest = isOutdated(relay) ? newest : Math.max(newest, relay.lastSequence());
+            newest = timelines.isOutdated(relay) ? newest : Math.max(newest, relay.lastSequence());
         }
         return newest;
-    }
-
-    /** Whether another relay knows of a later timeline. This one's last records may then have been given up. */
-    private boolean isOutdated(LocalRelay relay) {
-        return relay.isConfirmed() && relay.timelines().currentId() != timelines.currentId();
     }
 
     @Override
@@ -360,7 +330,7 @@ public final class RelayTail implements StreamTail {
             for (LocalRelay relay : relays) {
                 relay.upkeep();
             }
-            learnTimelines();
+            timelines.look();
             for (RelayConnection connection : connections) {
                 connection.upkeep(nowNanos);
             }
