@@ -172,6 +172,38 @@ class TransfersTest {
         alice.has(DOLLARS, 1_220, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"4.711E+03", "4,711E+03", "4.711e3", "5E+03", "+4.71E+3", "4711E-00"})
+    void aNumberThatASpreadsheetWroteWithAnExponentIsRefused(String retyped) {
+        deposit(50, 4711, "");
+
+        deposit(50, 0, retyped);
+
+        exchange.expectOperator("rejected: InvalidField 0");
+        alice.has(DOLLARS, 1_050, 0);
+    }
+
+    @Test
+    void aHexadecimalReferenceIsNoExponent() {
+        deposit(50, 0, "4711E03");
+        exchange.expectOperator("done");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2027010800004711, ''", "0, 2027010800004711"})
+    void aLongNumberThatASpreadsheetCutToFifteenDigitsIsRefused(long number, String text) {
+        deposit(50, number, text);
+        deposit(50, 0, "2027010800004712");
+        exchange.expectOperator("done");
+
+        deposit(50, 0, "2027010800004710");
+        exchange.expectOperator("rejected: SimilarReference 2027010800004711");
+
+        deposit(60, 0, "2027010800004710");
+        deposit(50, 0, "2027010800004720");
+        alice.has(DOLLARS, 1_210, 0);
+    }
+
     private void deposit(long amount, long reference, String text) {
         send.write(new DepositEncoder()::wrapAndApplyHeader)
                 .accountId(alice.account())

@@ -13,6 +13,11 @@ public final class ReferenceText {
     private static final Pattern PLAIN_NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
     private static final Pattern DECORATION = Pattern.compile("^0X|\\.0+$|[^0-9A-Z]");
     private static final Pattern LEADING_ZEROS = Pattern.compile("^0+");
+    /** With a point or a sign, since 4711E03 may be hexadecimal. */
+    private static final Pattern EXPONENTIAL = Pattern.compile("[+-]?[0-9]+([.,][0-9]*[Ee][+-]?|[Ee][+-])[0-9]+");
+
+    private static final int SPREADSHEET_DIGITS = 15;
+    private static final Pattern TOO_LONG_FOR_A_SPREADSHEET = Pattern.compile("[0-9]{15,}[1-9]0*");
 
     private ReferenceText() {}
 
@@ -24,6 +29,10 @@ public final class ReferenceText {
         // Other letters reach a program as different text under different locales, or composed in different ways.
         if (!PRINTABLE.matcher(text).matches()) {
             return "must be printable ASCII";
+        }
+        // It has usually lost digits, so nobody can tell which reference it was.
+        if (EXPONENTIAL.matcher(text).matches()) {
+            return "cannot be a number with an exponent, which is how a spreadsheet shortens one; give all its digits";
         }
         // Trimming would pay again for a transfer that has been carried out under the number of the untrimmed text.
         return text.startsWith(" ") || text.endsWith(" ") ? "cannot begin or end with a blank" : null;
@@ -48,5 +57,13 @@ public final class ReferenceText {
         return LEADING_ZEROS
                 .matcher(bare.replace('O', '0').replace('I', '1').replace('L', '1'))
                 .replaceFirst("");
+    }
+
+    /** The number with zeros after its fifteenth digit, as a spreadsheet keeps it, or null if it would lose nothing. */
+    public static String cutBySpreadsheet(String text) {
+        String digits = skeleton(text);
+        return TOO_LONG_FOR_A_SPREADSHEET.matcher(digits).matches()
+                ? digits.substring(0, SPREADSHEET_DIGITS) + "0".repeat(digits.length() - SPREADSHEET_DIGITS)
+                : null;
     }
 }

@@ -90,12 +90,16 @@ public final class Treasury {
         if (earlier != null) {
             return whyUsed(earlier.transfer(), transfer);
         }
-        similarReference = findSimilar(transfer, hasText ? text : Long.toString(number));
+        String written = hasText ? text : Long.toString(number);
+        similarReference = findSimilar(transfer, written);
         if (similarReference != 0) {
             return RejectReason.SimilarReference;
         }
-        RejectReason refusal =
-                state.footprint.fitsTransfer(hasText) ? carryOut(transfer, reference) : RejectReason.VenueFull;
+        String cut = ReferenceText.cutBySpreadsheet(written);
+        boolean isCutNew = cut != null && state.similarTransfers.find(transfer, cut) == 0;
+        RejectReason refusal = state.footprint.fitsTransfer((hasText ? 1 : 0) + (isCutNew ? 1 : 0))
+                ? carryOut(transfer, reference)
+                : RejectReason.VenueFull;
         if (refusal != null) {
             return refusal;
         }
@@ -103,6 +107,9 @@ public final class Treasury {
                 reference, new Transfers.Entry(transfer, sender, state.venue.sequence(), state.venue.nowNanos()));
         if (hasText) {
             state.similarTransfers.remember(transfer, text, reference);
+        }
+        if (isCutNew) {
+            state.similarTransfers.remember(transfer, cut, reference);
         }
         return null;
     }

@@ -14,7 +14,7 @@ public final class Footprint extends DenseTable {
 
     /** A row of each kind, since neither can serve as the other, and an entry in the index. */
     private static final long HOLDING_BYTES = 160;
-    /** And as much again for one that has a text. */
+    /** And as much again for each spelling of its reference that is kept. */
     private static final long TRANSFER_BYTES = 96;
 
     /** Its balance in the margin asset, and the least that its indexes take. */
@@ -84,8 +84,8 @@ public final class Footprint extends DenseTable {
         return state.positions.count() + state.balances.inOtherAssets();
     }
 
-    public boolean fitsTransfer(boolean hasText) {
-        return bytes() + TRANSFER_BYTES * (hasText ? 2 : 1) <= room();
+    public boolean fitsTransfer(int spellings) {
+        return bytes() + TRANSFER_BYTES * (1 + spellings) <= room();
     }
 
     public boolean fitsCapacity(int orders) {

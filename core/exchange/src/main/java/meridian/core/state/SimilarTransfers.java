@@ -7,7 +7,7 @@ import meridian.core.store.Layout;
 import meridian.core.store.Store;
 import meridian.protocol.ReferenceText;
 
-/** The transfers that came with a text, by their contents and by how that text looks to a person. */
+/** Transfers by their contents, and by how their reference looks to a person or comes out of a spreadsheet. */
 public final class SimilarTransfers extends DenseTable {
     private static final Layout LAYOUT = Layout.chained("similarTransfer", 8);
     private static final Column DIGEST = LAYOUT.number("digest");

@@ -29,7 +29,32 @@ record Reference(long given, String text) {
                 ? given == 0
                         && text.chars().allMatch(each -> Numbers.between(each, 32, 126))
                         && text.equals(text.trim())
+                        && !hasExponent()
                 : given > 0;
+    }
+
+    private boolean hasExponent() {
+        String[] parts = text.split("[Ee]", -1);
+        return parts.length == 2
+                && parts[0].matches("[+-]?\\d+([.,]\\d*)?")
+                && parts[1].matches("[+-]?\\d+")
+                && (parts[0].contains(".") || parts[0].contains(",") || !Character.isDigit(parts[1].charAt(0)));
+    }
+
+    /** Null if it has none. */
+    String cutSkeleton() {
+        char[] digits = skeleton().toCharArray();
+        boolean lostAny = false;
+        for (int index = 0; index < digits.length; index++) {
+            if (!Character.isDigit(digits[index])) {
+                return null;
+            }
+            if (index >= 15 && digits[index] != '0') {
+                digits[index] = '0';
+                lostAny = true;
+            }
+        }
+        return lostAny ? new String(digits) : null;
     }
 
     long number() {
@@ -48,6 +73,9 @@ record Reference(long given, String text) {
     }
 
     String skeleton() {
+        if (!hasText()) {
+            return Long.toString(given);
+        }
         int start = text.startsWith("0x") || text.startsWith("0X") ? 2 : 0;
         int point = text.lastIndexOf('.');
         int end = point >= 0 && text.substring(point + 1).matches("0+") ? point : text.length();

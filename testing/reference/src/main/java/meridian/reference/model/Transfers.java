@@ -103,7 +103,7 @@ final class Transfers {
         Contents earlier = contentsByReference.get(reference.number());
         require(!contents.equals(earlier), RejectReason.DuplicateReference);
         require(earlier == null, RejectReason.ReferenceConflict);
-        String skeleton = reference.hasText() ? reference.skeleton() : Long.toString(reference.number());
+        String skeleton = reference.skeleton();
         Long similar = referencesByAppearance.get(new Appearance(contents, skeleton));
         long ofSkeleton = new Reference(0, skeleton).number();
         if (similar == null && contents.equals(contentsByReference.get(ofSkeleton))) {
@@ -112,7 +112,7 @@ final class Transfers {
         if (similar != null) {
             throw new Rejection(RejectReason.SimilarReference, similar);
         }
-        venue.memory.check(counts -> count(counts, reference));
+        venue.memory.check(counts -> count(counts, reference, contents));
     }
 
     private void remember(Reference reference, Contents contents) {
@@ -121,12 +121,18 @@ final class Transfers {
             venue.count(Case.TRANSFER_WITH_TEXT);
             referencesByAppearance.put(new Appearance(contents, reference.skeleton()), reference.number());
         }
-        venue.memory.apply(counts -> count(counts, reference));
+        venue.memory.apply(counts -> count(counts, reference, contents));
+        if (reference.cutSkeleton() != null) {
+            referencesByAppearance.putIfAbsent(new Appearance(contents, reference.cutSkeleton()), reference.number());
+        }
     }
 
-    private static void count(Memory.Counts counts, Reference reference) {
+    private void count(Memory.Counts counts, Reference reference, Contents contents) {
         counts.transfers++;
         counts.transferTexts += reference.hasText() ? 1 : 0;
+        String cut = reference.cutSkeleton();
+        counts.transferTexts +=
+                cut != null && !referencesByAppearance.containsKey(new Appearance(contents, cut)) ? 1 : 0;
     }
 
     private static void addSupply(Asset asset, long amount) {

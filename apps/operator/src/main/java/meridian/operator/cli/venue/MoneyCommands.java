@@ -182,8 +182,8 @@ public final class MoneyCommands {
             // Unchecked, since older releases carried out transfers under references that are refused now.
             long number = isNumber ? Decimals.parse(text, 0) : ReferenceText.number(text);
             String transfer = find(venue(), number)
-                    .orElseThrow(() -> new OperatorException(
-                            "no transfer with the reference '" + text + "' has been carried out"));
+                    .orElseThrow(() -> new OperatorException("no transfer with the reference '" + text
+                            + "' has been carried out, but one may have been under another spelling of it"));
             out().println("'" + text + "' was used for " + transfer + ".");
             return 0;
         }

@@ -1,0 +1,27 @@
+# U20: A reference that a spreadsheet had changed paid again
+
+Status: fixed.
+
+Found by: the check of the promises ([journal 300](../300-the-check-of-release-0-3-0.md)).
+
+## How it showed
+
+After a deposit under `4711`, the same deposit under `4.711E+03` was credited too. So was one under `2027010800004710` after `2027010800004711`.
+
+## Cause
+
+A spreadsheet takes a reference of digits for a number. It saves a long one with an exponent, and keeps only 15 digits of it. Neither form has the skeleton of the original.
+
+## Fix
+
+The core refuses a number with an exponent. Expanding it would not do, since `2.02701E+15` has lost the digits that tell transfers apart.
+
+The core also remembers a long number in its cut form. We did not cut the skeleton itself, since a bank's consecutive references would then look alike. A rising counter never meets a cut form, which is always the smaller number.
+
+## Test
+
+`TransfersTest.aNumberThatASpreadsheetWroteWithAnExponentIsRefused` and `aLongNumberThatASpreadsheetCutToFifteenDigitsIsRefused` failed without the fix.
+
+## Limit
+
+A reference that has become other digits or words, such as `1-2` turned into a date, is a new one.
