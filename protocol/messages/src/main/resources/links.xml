@@ -115,4 +115,69 @@
   <sbe:message name="Answer" id="36" description="The body is the answer">
     <field name="questionId" id="1" type="int64"/>
   </sbe:message>
+
+  <!-- Between sequencers. Every message begins with the number of a call, which its answer repeats. 0 asks for no answer. -->
+  <sbe:message name="Greeting" id="40" description="The first after the hello. The body is the timelines of the caller">
+    <field name="call" id="1" type="int64"/>
+    <field name="sequencerId" id="2" type="int32"/>
+    <field name="life" id="3" type="int64"/>
+    <field name="lastSequence" id="4" type="int64"/>
+    <field name="deathNotice" id="5" type="int64" description="The secret of the datagram that will tell of its death, or 0"/>
+  </sbe:message>
+  <sbe:message name="Greeted" id="41" description="The body is the lives that the callee knows, and then its timelines">
+    <field name="call" id="1" type="int64"/>
+    <field name="lastSequence" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="RaftAppend" id="42" description="The body is an AppendEntriesRequestProto of Ratis">
+    <field name="call" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="RaftAppended" id="43" description="The body is an AppendEntriesReplyProto">
+    <field name="call" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="RaftVoteWanted" id="44" description="The body is a RequestVoteRequestProto">
+    <field name="call" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="RaftVote" id="45" description="The body is a RequestVoteReplyProto">
+    <field name="call" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="RaftTakeOver" id="46" description="The leader hands over. The body is a StartLeaderElectionRequestProto">
+    <field name="call" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OneShort" id="47" description="Up to this entry the disk of the follower would complete a majority">
+    <field name="call" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="index" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Behind" id="48" description="The leader no longer has the entries that the follower needs">
+    <field name="call" id="1" type="int64"/>
+    <field name="neededIndex" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ReportWanted" id="49">
+    <field name="call" id="1" type="int64"/>
+    <field name="fingerprintIndex" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SequencerReport" id="50" description="The body is its membership, and then the lives that it has settled">
+    <field name="call" id="1" type="int64"/>
+    <field name="sequencerId" id="2" type="int32"/>
+    <field name="term" id="3" type="int64"/>
+    <field name="lastTerm" id="4" type="int64"/>
+    <field name="lastIndex" id="5" type="int64"/>
+    <field name="flags" id="6" type="int64" description="A bit for each Report.Flag. Unknown ones are ignored"/>
+    <field name="epochNanos" id="7" type="int64"/>
+    <field name="venueNanos" id="8" type="int64"/>
+    <field name="reach" id="9" type="int64"/>
+    <field name="fingerprint" id="10" type="int64"/>
+  </sbe:message>
+  <sbe:message name="CheckpointWanted" id="51">
+    <field name="call" id="1" type="int64"/>
+    <field name="oldestIndex" id="2" type="int64"/>
+    <field name="fromByte" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="CheckpointPart" id="52" description="The body is the next bytes">
+    <field name="call" id="1" type="int64"/>
+    <field name="totalBytes" id="2" type="int64" description="0 if it has none that is new enough"/>
+  </sbe:message>
+  <sbe:message name="CallDeclined" id="53" description="The callee has no answer, or does not know the question">
+    <field name="call" id="1" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -6,10 +6,16 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.OneShortEncoder;
+import meridian.protocol.links.RaftAppendEncoder;
+import meridian.protocol.links.RaftTakeOverEncoder;
+import meridian.protocol.links.RaftVoteWantedEncoder;
 import meridian.sequencer.peer.PeerFrame;
-import meridian.sequencer.peer.PeerFrame.Type;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The requests that lead into Ratis, which the simulation's fuzzing cannot reach. */
 @Timeout(180)
 class GarbledFramesTest {
-    private static final List<Type> RAFT = List.of(Type.APPEND, Type.VOTE, Type.TAKE_OVER, Type.ONE_SHORT);
+    private static final List<MessageEncoderFlyweight> RAFT = List.of(
+            new RaftAppendEncoder(), new RaftVoteWantedEncoder(), new RaftTakeOverEncoder(), new OneShortEncoder());
 
     @TempDir
     Path directory;
@@ -49,10 +56,16 @@ class GarbledFramesTest {
         return body;
     }
 
-    private static void send(InetSocketAddress address, Type type, byte[] body) throws IOException {
-        int length = PeerFrame.BODY + body.length;
+    private static void send(InetSocketAddress address, MessageEncoderFlyweight kind, byte[] garbage)
+            throws IOException {
+        // The garbage follows the call number, so it takes the place of any other fields.
+        int head = LinkMessages.HEADER_BYTES + Long.BYTES;
+        byte[] request =
+                Arrays.copyOf(PeerFrame.of(kind, noFields -> {}).numbered(1).bytes(), head + garbage.length);
+        System.arraycopy(garbage, 0, request, head, garbage.length);
+        int length = request.length;
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + length).order(ByteOrder.LITTLE_ENDIAN);
-        frame.putInt(length).put((byte) type.ordinal()).putLong(1).put(body);
+        frame.putInt(length).put(request);
         try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
             socket.getOutputStream().write(frame.array());
             Cluster.pause(1);

@@ -13,6 +13,8 @@ import java.util.Map;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.links.GreetingEncoder;
+import meridian.protocol.links.OneShortEncoder;
 import meridian.sequencer.peer.PeerFrame;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,16 +169,22 @@ class TwinTest {
     private boolean hangsUpOnAnEarlierLife(InetSocketAddress address) throws IOException {
         try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
             socket.setSoTimeout(30_000);
-            send(socket, PeerFrame.Type.GREETING, old.config().id(), 1);
-            send(socket, PeerFrame.Type.ONE_SHORT, 1, 1);
+            send(
+                    socket,
+                    PeerFrame.of(
+                            new GreetingEncoder(),
+                            greeting -> greeting.sequencerId(old.config().id()).life(1)));
+            send(
+                    socket,
+                    PeerFrame.of(new OneShortEncoder(), entry -> entry.term(1).index(1)));
             return socket.getInputStream().readAllBytes().length > 0;
         }
     }
 
-    private static void send(Socket socket, PeerFrame.Type type, long first, long second) throws IOException {
-        int length = PeerFrame.BODY + 2 * Long.BYTES;
+    private static void send(Socket socket, PeerFrame request) throws IOException {
+        int length = request.bytes().length;
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + length).order(ByteOrder.LITTLE_ENDIAN);
-        frame.putInt(length).put((byte) type.ordinal()).putLong(1).put(PeerFrame.longs(first, second));
+        frame.putInt(length).put(request.numbered(1).bytes());
         socket.getOutputStream().write(frame.array());
     }
 

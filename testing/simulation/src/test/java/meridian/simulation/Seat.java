@@ -2,6 +2,7 @@ package meridian.simulation;
 
 import java.util.Collection;
 import java.util.stream.Stream;
+import meridian.protocol.links.BehindEncoder;
 import meridian.sequencer.apply.CheckpointFile;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.numbering.TimelineStart;
@@ -117,7 +118,10 @@ public final class Seat implements ReplicatedLog, CommittedLog {
             stepDown();
         }
         if (!holds(leader.firstIndex - 1)) {
-            leader.peers.find(id()).orElseThrow().tell(PeerFrame.Type.BEHIND, PeerFrame.longs(leader.firstIndex - 1));
+            leader.peers
+                    .find(id())
+                    .orElseThrow()
+                    .tell(PeerFrame.of(new BehindEncoder(), behind -> behind.neededIndex(leader.firstIndex - 1)));
         } else if (leadersCommittedIndex > committedIndex) {
             hold(leadersCommittedIndex);
             committedIndex = leadersCommittedIndex;

@@ -31,6 +31,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.links.AnswerDecoder;
 import meridian.protocol.links.AttestationEncoder;
 import meridian.protocol.links.Feed;
+import meridian.protocol.links.GreetingEncoder;
 import meridian.protocol.links.StreamDataDecoder;
 import meridian.protocol.links.StreamFetchEncoder;
 import meridian.protocol.links.StreamSubscriptionEncoder;
@@ -40,7 +41,6 @@ import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.NodeActionEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
-import meridian.sequencer.peer.PeerFrame;
 import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -190,7 +190,8 @@ class KeyRightsTest {
         ask(
                 "sequencer: greet Raft as the sequencer",
                 sequencer.extraAddress(),
-                frame(PeerFrame.Type.GREETING.ordinal(), PeerFrame.BODY + 16, PeerFrame.BODY, sequencer.id()));
+                Burglary.linkMessage(
+                        new GreetingEncoder(), greeting -> greeting.call(1).sequencerId(sequencer.id())));
         ask("witness: list snapshots", witness.peerAddress(), frame(0, 18, 1, 0));
         ask("snapshotter: list snapshots", risk.peerAddress(), frame(0, 18, 1, 0));
         ask("snapshotter: open the archive of output", risk.extraAddress());

@@ -12,13 +12,18 @@ import java.util.function.Supplier;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
+import meridian.protocol.links.BehindDecoder;
+import meridian.protocol.links.CheckpointPartDecoder;
+import meridian.protocol.links.CheckpointPartEncoder;
+import meridian.protocol.links.CheckpointWantedDecoder;
+import meridian.protocol.links.CheckpointWantedEncoder;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.HistoryEnd;
 
-/** Hands this member's checkpoint to peers, and fetches theirs. A request names the oldest useful index and an offset. */
+/** Hands this member's checkpoint to peers, and fetches theirs. */
 public final class CheckpointExchange {
     private static final int CHUNK_BYTES = Miniature.size(256 << 10, 256);
 
@@ -30,8 +35,10 @@ public final class CheckpointExchange {
     public CheckpointExchange(Peers peers, CheckpointFile file) {
         this.peers = peers;
         this.file = file;
-        peers.handle(PeerFrame.Type.CHECKPOINT, this::onRequest);
-        peers.handle(PeerFrame.Type.BEHIND, (link, frame) -> neededIndex = frame.longAt(0));
+        peers.handle(CheckpointWantedDecoder.TEMPLATE_ID, this::onRequest);
+        peers.handle(
+                BehindDecoder.TEMPLATE_ID,
+                (link, frame) -> neededIndex = frame.as(new BehindDecoder()).neededIndex());
     }
 
     /** Peers whose history has parted from this one get nothing of it. */
@@ -50,15 +57,16 @@ public final class CheckpointExchange {
     }
 
     private void onRequest(Link link, PeerFrame request) {
+        CheckpointWantedDecoder wanted = request.as(new CheckpointWantedDecoder());
         CheckpointFile.Saved saved = file.saved();
-        byte[] chunk = new byte[0];
-        if (saved.checkpoint().position().index() < request.longAt(0)) {
-            wantedIndex = request.longAt(0);
-        } else {
-            int from = (int) Math.min(Math.max(0, request.longAt(1)), saved.bytes().length);
-            chunk = Arrays.copyOfRange(saved.bytes(), from, Math.min(from + CHUNK_BYTES, saved.bytes().length));
+        boolean tooOld = saved.checkpoint().position().index() < wanted.oldestIndex();
+        if (tooOld) {
+            wantedIndex = wanted.oldestIndex();
         }
-        request.answer(chunk).sendOn(link);
+        byte[] whole = tooOld ? new byte[0] : saved.bytes();
+        int from = (int) Math.min(Math.max(0, wanted.fromByte()), whole.length);
+        byte[] chunk = Arrays.copyOfRange(whole, from, Math.min(from + CHUNK_BYTES, whole.length));
+        request.answer(link, PeerFrame.of(new CheckpointPartEncoder(), part -> part.totalBytes(whole.length), chunk));
     }
 
     /** Asks each peer once, the leader last. One that falls silent loses its link, which ends the wait for it. */
@@ -89,13 +97,17 @@ public final class CheckpointExchange {
     }
 
     private CompletableFuture<byte[]> fetchRest(int peerId, long oldestIndex, ByteArrayOutputStream bytes) {
-        return peers.call(peerId, PeerFrame.Type.CHECKPOINT, PeerFrame.longs(oldestIndex, bytes.size()))
-                .thenCompose(chunk -> {
-                    bytes.writeBytes(chunk.body());
-                    return chunk.body().length == CHUNK_BYTES
-                            ? fetchRest(peerId, oldestIndex, bytes)
-                            : CompletableFuture.completedFuture(bytes.toByteArray());
-                });
+        PeerFrame request = PeerFrame.of(
+                new CheckpointWantedEncoder(),
+                wanted -> wanted.oldestIndex(oldestIndex).fromByte(bytes.size()));
+        return peers.call(peerId, request).thenApply(Peer.Answer::frame).thenCompose(part -> {
+            bytes.writeBytes(part.body());
+            return part.bodyBytes() > 0
+                            && bytes.size()
+                                    < part.as(new CheckpointPartDecoder()).totalBytes()
+                    ? fetchRest(peerId, oldestIndex, bytes)
+                    : CompletableFuture.completedFuture(bytes.toByteArray());
+        });
     }
 
     /** If the peer has none, or has replaced its checkpoint meanwhile, the checksum fails. */

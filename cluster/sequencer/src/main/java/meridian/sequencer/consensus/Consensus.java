@@ -16,6 +16,7 @@ import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.links.ReportWantedDecoder;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.Fingerprints;
@@ -105,7 +106,7 @@ public final class Consensus implements Duty {
                 node::finalVersion,
                 node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
-        peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
+        peers.handle(ReportWantedDecoder.TEMPLATE_ID, this::onSurvey);
     }
 
     @Override
@@ -201,13 +202,14 @@ public final class Consensus implements Duty {
 
     private void onSurvey(Link link, PeerFrame question) {
         RatisServer ratis = raft.server();
-        if (ratis != null) {
-            observeTimeline(ratis);
+        if (ratis == null) {
+            Peers.decline(link, question);
+            return;
         }
-        byte[] answer = ratis == null
-                ? new byte[0]
-                : report(ratis, question.longAt(0), raft.settledLives()).encode();
-        question.answer(answer).sendOn(link);
+        observeTimeline(ratis);
+        long fingerprintIndex = question.as(new ReportWantedDecoder()).fingerprintIndex();
+        question.answer(
+                link, report(ratis, fingerprintIndex, raft.settledLives()).encode());
     }
 
     private Report report(RatisServer ratis, long fingerprintIndex, Lives lives) {

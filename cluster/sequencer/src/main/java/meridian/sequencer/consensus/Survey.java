@@ -6,7 +6,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import meridian.platform.Clock;
 import meridian.sequencer.peer.Peer;
-import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Report;
 import meridian.stream.block.Timelines;
@@ -44,9 +43,10 @@ final class Survey {
         for (Peer peer : peers.all()) {
             inTouchNanos.computeIfPresent(peer.id(), (id, nanos) -> peer.link() == null ? null : peer.heardNanos());
             if (peer.link() != null && awaited.add(peer.id())) {
-                peer.call(PeerFrame.Type.SURVEY, PeerFrame.longs(index)).whenComplete((answer, failure) -> {
+                peer.call(Report.question(index)).whenComplete((answer, failure) -> {
                     awaited.remove(peer.id());
-                    Report report = failure == null && answer.body().length > 0 ? Report.decode(answer.body()) : null;
+                    Report report =
+                            failure == null ? Report.decode(answer.frame()).orElse(null) : null;
                     if (report != null && report.id() == peer.id()) {
                         peers.roll().learn(report.lives());
                         newest.put(

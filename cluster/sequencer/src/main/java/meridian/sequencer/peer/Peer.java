@@ -10,8 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.links.GreetedDecoder;
+import meridian.protocol.links.RaftAppendedDecoder;
 import meridian.stream.block.HistoryEnd;
 import org.agrona.DirectBuffer;
 
@@ -28,6 +31,8 @@ public final class Peer implements LinkHandler {
     private final Roll roll;
     private final Map<Long, CompletableFuture<Answer>> calls = new HashMap<>();
 
+    private final LinkMessages messages = new LinkMessages();
+
     private Consumer<PeerFrame> onAppended = frame -> {};
     private Link link;
 
@@ -43,7 +48,7 @@ public final class Peer implements LinkHandler {
     private long heardNanos;
 
     /** @param link one link is one life of the peer: it closes them all when it might have forgotten something */
-    public record Answer(Link link, byte[] body) {}
+    public record Answer(Link link, PeerFrame frame) {}
 
     Peer(int id, InetSocketAddress address, Network network, Roll roll, long nowNanos) {
         this.id = id;
@@ -91,19 +96,19 @@ public final class Peer implements LinkHandler {
     }
 
     /** Completes on the consensus thread, or fails there when the link closes. */
-    public CompletableFuture<Answer> call(PeerFrame.Type type, byte[] body) {
+    public CompletableFuture<Answer> call(PeerFrame request) {
         if (link() == null) {
             return CompletableFuture.failedFuture(new IOException("sequencer " + id + " cannot be reached"));
         }
         CompletableFuture<Answer> answer = new CompletableFuture<>();
         calls.put(++lastCall, answer);
-        PeerFrame.of(type, lastCall, body).sendOn(link);
+        request.numbered(lastCall).sendOn(link);
         return answer;
     }
 
-    public void tell(PeerFrame.Type type, byte[] body) {
+    public void tell(PeerFrame request) {
         if (link() != null) {
-            PeerFrame.of(type, PeerFrame.NO_ANSWER, body).sendOn(link);
+            request.sendOn(link);
         }
     }
 
@@ -140,13 +145,14 @@ public final class Peer implements LinkHandler {
         if (opened == link) {
             heardNanos = nowNanos;
             ownLife = roll.ownLife();
-            PeerFrame.of(PeerFrame.Type.GREETING, ++lastCall, roll.greeting()).sendOn(link);
+            roll.greeting().numbered(++lastCall).sendOn(link);
         }
     }
 
-    private void onGreeted(ByteBuffer answer) {
-        Lives theirs = Lives.decode(answer);
-        history = HistoryEnd.decode(answer);
+    private void onGreeted(PeerFrame answer) {
+        ByteBuffer body = ByteBuffer.wrap(answer.body());
+        Lives theirs = Lives.decode(body);
+        history = HistoryEnd.decode(body, answer.as(new GreetedDecoder()).lastSequence());
         hasAnotherHistory = roll.history().forksFrom(history);
         greeted = true;
         if (hasAnotherHistory()) {
@@ -163,16 +169,18 @@ public final class Peer implements LinkHandler {
     @Override
     public void onFrame(Link from, DirectBuffer buffer, int offset, int length) {
         heardNanos = nowNanos;
-        PeerFrame frame = PeerFrame.read(buffer, offset, length);
+        PeerFrame frame = PeerFrame.read(messages, buffer, offset, length);
         if (frame == null || isOutdated()) {
             return;
         }
         if (life == Lives.NO_LIFE) {
-            onGreeted(ByteBuffer.wrap(frame.body()));
-        } else if (frame.type() == PeerFrame.Type.APPENDED) {
+            if (frame.template() == GreetedDecoder.TEMPLATE_ID) {
+                onGreeted(frame);
+            }
+        } else if (frame.template() == RaftAppendedDecoder.TEMPLATE_ID) {
             onAppended.accept(frame);
         } else if (calls.containsKey(frame.call())) {
-            calls.remove(frame.call()).complete(new Answer(from, frame.body()));
+            calls.remove(frame.call()).complete(new Answer(from, frame));
         }
     }
 

@@ -1,84 +1,86 @@
 package meridian.sequencer.peer;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * One message between sequencers: a type byte, a 64-bit call number and a body. Each member sends its requests over a
- * link that it dialled, and the answers come back on that link with the same number.
+ * One message of {@code links.xml} between sequencers. Each member sends its requests over a link that it dialled, and the answers
+ * come back on that link. The first field of every message is the number of the call.
  */
-public record PeerFrame(Type type, long call, byte[] bytes) {
-    public static final int BODY = 9;
-
+public record PeerFrame(int template, byte[] bytes, int bodyOffset) {
     /** The call number of a request that wants no answer. */
     public static final long NO_ANSWER = 0;
 
-    /** On the wire by ordinal: add at the end. */
-    public enum Type {
-        ANSWER,
-        APPEND,
-        APPENDED,
-        VOTE,
-        /** The leader hands over. */
-        TAKE_OVER,
-        /** The leader no longer has the entries that the follower needs. */
-        BEHIND,
-        SURVEY,
-        CHECKPOINT,
-        /** A term and an index up to which the follower's disk would complete a majority. */
-        ONE_SHORT,
-        /** The first on every link: the caller's ID, life and end of history. The answer is the callee's {@link Lives} and end of history. */
-        GREETING
+    private static final int CALL_OFFSET = LinkMessages.HEADER_BYTES;
+    private static final byte[] NO_BODY = {};
+
+    public static <E extends MessageEncoderFlyweight> PeerFrame of(E message, Consumer<E> fields) {
+        return of(message, fields, NO_BODY);
     }
 
-    private static final Type[] TYPES = Type.values();
-
-    /** A frame whose body the caller fills in from {@link #BODY} on. */
-    public static PeerFrame allocate(Type type, long call, int bodyBytes) {
-        return new PeerFrame(type, call, new byte[BODY + bodyBytes]);
+    public static PeerFrame of(MessageEncoderFlyweight message, byte[] body) {
+        return of(message, noFields -> {}, body);
     }
 
-    public static PeerFrame of(Type type, long call, byte[] body) {
-        PeerFrame frame = allocate(type, call, body.length);
-        System.arraycopy(body, 0, frame.bytes, BODY, body.length);
+    public static <E extends MessageEncoderFlyweight> PeerFrame of(E message, Consumer<E> fields, byte[] body) {
+        PeerFrame frame = in(new byte[lengthOf(message, body.length)], message);
+        fields.accept(message);
+        System.arraycopy(body, 0, frame.bytes, frame.bodyOffset, body.length);
         return frame;
     }
 
-    public static byte[] longs(long... values) {
-        UnsafeBuffer body = new UnsafeBuffer(new byte[values.length * Long.BYTES]);
-        for (int i = 0; i < values.length; i++) {
-            body.putLong(i * Long.BYTES, values[i]);
-        }
-        return body.byteArray();
+    public static int lengthOf(MessageEncoderFlyweight message, int bodyBytes) {
+        return LinkMessages.HEADER_BYTES + message.sbeBlockLength() + bodyBytes;
     }
 
-    /** Copies the frame. Returns null for one that this binary does not know. */
-    static PeerFrame read(DirectBuffer frame, int offset, int length) {
-        int type = length < BODY ? -1 : frame.getByte(offset);
-        if (type < 0 || type >= TYPES.length) {
+    /** Begins a frame in the caller's array. The caller fills in the body. */
+    public static PeerFrame in(byte[] bytes, MessageEncoderFlyweight message) {
+        new LinkMessages().begin(message, new UnsafeBuffer(bytes), 0);
+        return new PeerFrame(message.sbeTemplateId(), bytes, lengthOf(message, 0));
+    }
+
+    /** Copies the frame. Returns null unless it holds a message with a call number. */
+    static PeerFrame read(LinkMessages messages, DirectBuffer frame, int offset, int length) {
+        int template = messages.read(frame, offset, length);
+        if (template == LinkMessages.MALFORMED || messages.bodyOffset() < offset + CALL_OFFSET + Long.BYTES) {
             return null;
         }
         byte[] bytes = new byte[length];
         frame.getBytes(offset, bytes);
-        return new PeerFrame(TYPES[type], frame.getLong(offset + 1), bytes);
+        return new PeerFrame(template, bytes, messages.bodyOffset() - offset);
+    }
+
+    public long call() {
+        return new UnsafeBuffer(bytes).getLong(CALL_OFFSET);
+    }
+
+    public PeerFrame numbered(long call) {
+        new UnsafeBuffer(bytes).putLong(CALL_OFFSET, call);
+        return this;
+    }
+
+    public <D extends MessageDecoderFlyweight> D as(D decoder) {
+        LinkMessages messages = new LinkMessages();
+        messages.read(new UnsafeBuffer(bytes), 0, bytes.length);
+        return messages.as(decoder);
     }
 
     public int bodyBytes() {
-        return bytes.length - BODY;
+        return bytes.length - bodyOffset;
     }
 
     public byte[] body() {
-        return Arrays.copyOfRange(bytes, BODY, bytes.length);
+        return Arrays.copyOfRange(bytes, bodyOffset, bytes.length);
     }
 
-    public long longAt(int position) {
-        return new UnsafeBuffer(bytes).getLong(BODY + position * Long.BYTES);
-    }
-
-    public PeerFrame answer(byte[] body) {
-        return of(Type.ANSWER, call, body);
+    public void answer(Link link, PeerFrame answer) {
+        answer.numbered(call()).sendOn(link);
     }
 
     /** Queues the frame on the link, which the caller flushes. */
@@ -88,10 +90,7 @@ public record PeerFrame(Type type, long call, byte[] bytes) {
 
     /** The same for a body that fills only the start of the array. */
     public void queueOn(Link link, int bodyBytes) {
-        UnsafeBuffer buffer = new UnsafeBuffer(bytes);
-        buffer.putByte(0, (byte) type.ordinal());
-        buffer.putLong(1, call);
-        link.send(buffer, 0, BODY + bodyBytes);
+        link.send(new UnsafeBuffer(bytes), 0, bodyOffset + bodyBytes);
     }
 
     public void sendOn(Link link) {

@@ -2,9 +2,7 @@ package meridian.sequencer.peer;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +11,13 @@ import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.links.CallDeclinedEncoder;
+import meridian.protocol.links.GreetingDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,8 @@ public final class Peers implements LinkHandler {
     private final List<Peer> all;
     private final Forks forks;
     private final List<Link> incoming = new ArrayList<>();
-    private final Map<PeerFrame.Type, Handler> handlers = new EnumMap<>(PeerFrame.Type.class);
+    private final Int2ObjectHashMap<Handler> handlers = new Int2ObjectHashMap<>();
+    private final LinkMessages messages = new LinkMessages();
 
     /** Bounded by what is in flight: each task answers or makes one call. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -49,7 +52,7 @@ public final class Peers implements LinkHandler {
     public Peers(Node node, Network network, long lastLife) {
         this.network = network;
         roll = new Roll(node, lastLife);
-        handle(PeerFrame.Type.GREETING, roll::onGreeting);
+        handle(GreetingDecoder.TEMPLATE_ID, roll::onGreeting);
         long nowNanos = node.clock().nanoTime();
         all = node.cluster().nodes(NodeRole.SEQUENCER).stream()
                 .filter(sequencer -> sequencer.id() != node.config().id())
@@ -59,8 +62,12 @@ public final class Peers implements LinkHandler {
         network.listen(node.config().extraAddress(), Wire.PEER, this);
     }
 
-    public void handle(PeerFrame.Type type, Handler handler) {
-        handlers.put(type, handler);
+    public void handle(int template, Handler handler) {
+        handlers.put(template, handler);
+    }
+
+    public static void decline(Link link, PeerFrame request) {
+        request.answer(link, PeerFrame.of(new CallDeclinedEncoder(), noFields -> {}));
     }
 
     public Roll roll() {
@@ -86,8 +93,8 @@ public final class Peers implements LinkHandler {
     }
 
     /** From any thread. */
-    public CompletableFuture<Peer.Answer> call(int id, PeerFrame.Type type, byte[] body) {
-        return CompletableFuture.supplyAsync(() -> find(id).orElseThrow().call(type, body), this::post)
+    public CompletableFuture<Peer.Answer> call(int id, PeerFrame request) {
+        return CompletableFuture.supplyAsync(() -> find(id).orElseThrow().call(request), this::post)
                 .thenCompose(answer -> answer);
     }
 
@@ -144,11 +151,13 @@ public final class Peers implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-        PeerFrame request = PeerFrame.read(buffer, offset, length);
-        Handler handler = request == null ? null : handlers.get(request.type());
+        PeerFrame request = PeerFrame.read(messages, buffer, offset, length);
+        Handler handler = request == null ? null : handlers.get(request.template());
         try {
-            if (handler != null) { // Otherwise it is from a newer binary, which must be able to do without.
+            if (handler != null) {
                 handler.onRequest(link, request);
+            } else if (request != null && request.call() != PeerFrame.NO_ANSWER) {
+                decline(link, request); // It is from a newer binary, which must be able to do without.
             }
         } catch (IOException | RuntimeException e) {
             // Ratis refuses a senseless request with any of several unchecked exceptions.

@@ -9,7 +9,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
+import meridian.protocol.links.GreetedEncoder;
+import meridian.protocol.links.GreetingDecoder;
+import meridian.protocol.links.GreetingEncoder;
 import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
 
 /**
  * Keeps this member's {@link Lives}. It learns only from those whom it has dialled, so a process that nobody finds at
@@ -115,27 +119,34 @@ public final class Roll {
         return lives.of(self);
     }
 
-    byte[] greeting() {
+    PeerFrame greeting() {
         HistoryEnd own = history();
-        return own.encode(
-                        ByteBuffer.allocate(3 * Long.BYTES + own.encodedBytes()).put(PeerFrame.longs(self, ownLife())))
-                .putLong(ownDeathNotice)
-                .array();
+        Timelines timelines = own.timelines();
+        return PeerFrame.of(
+                new GreetingEncoder(),
+                greeting -> greeting.sequencerId(self)
+                        .life(ownLife())
+                        .lastSequence(own.sequence())
+                        .deathNotice(ownDeathNotice),
+                timelines.encode(ByteBuffer.allocate(timelines.encodedBytes())).array());
     }
 
-    void onGreeting(Link link, PeerFrame greeting) {
-        if (!link.maySpeakFor((int) greeting.longAt(0))) {
+    void onGreeting(Link link, PeerFrame request) {
+        GreetingDecoder greeting = request.as(new GreetingDecoder());
+        if (!link.maySpeakFor(greeting.sequencerId())) {
             throw new IllegalArgumentException("node " + link.peerId() + " greets under another's ID");
         }
         HistoryEnd own = history();
-        ByteBuffer rest = ByteBuffer.wrap(greeting.body()).position(2 * Long.BYTES);
-        HistoryEnd theirs = HistoryEnd.decode(rest);
-        if (rest.hasRemaining()) {
-            deathNotices.put((int) greeting.longAt(0), rest.getLong());
+        HistoryEnd theirs = HistoryEnd.decode(ByteBuffer.wrap(request.body()), greeting.lastSequence());
+        if (greeting.deathNotice() != DeathNotices.NO_SECRET) {
+            deathNotices.put(greeting.sequencerId(), greeting.deathNotice());
         }
-        link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), own.forksFrom(theirs), ownLife()));
-        ByteBuffer answer = lives.encode(ByteBuffer.allocate(lives.encodedBytes() + own.encodedBytes()));
-        greeting.answer(own.encode(answer).array()).sendOn(link);
+        link.attach(new Greeted(greeting.sequencerId(), greeting.life(), own.forksFrom(theirs), ownLife()));
+        ByteBuffer body =
+                ByteBuffer.allocate(lives.encodedBytes() + own.timelines().encodedBytes());
+        own.timelines().encode(lives.encode(body));
+        request.answer(
+                link, PeerFrame.of(new GreetedEncoder(), answer -> answer.lastSequence(own.sequence()), body.array()));
     }
 
     /** Whether either end of an incoming link has been outbid since the greeting, or the caller never counted, or has another history. */

@@ -4,14 +4,15 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import meridian.platform.net.Link;
+import meridian.protocol.links.RaftVoteWantedEncoder;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.Peer;
-import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
@@ -45,8 +46,8 @@ final class Canvass {
         }
         guard.memory().onTerm(binding ? request.getCandidateTerm() : 0);
         int voter = Protos.addressee(request.getServerRequest());
-        Peer.Answer answer = await(peers.call(voter, PeerFrame.Type.VOTE, request.toByteArray()));
-        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(answer.body());
+        Peer.Answer answer = await(peers.call(voter, Protos.frame(new RaftVoteWantedEncoder(), request)));
+        RequestVoteReplyProto reply = Protos.parse(RequestVoteReplyProto.parser(), answer.frame());
         if (binding && reply.getServerReply().getSuccess()) {
             confirmEarlierVotes(request.getCandidateTerm(), voter, answer.link());
         }
@@ -79,15 +80,16 @@ final class Canvass {
     /** An earlier voter may still answer although it has been replaced, and only this one may know. */
     private void learnLivesFrom(int voter, Link link) throws IOException {
         Peer.Answer answer = survey(voter);
-        if (answer.link() != link || answer.body().length == 0) {
+        Optional<Report> report = Report.decode(answer.frame());
+        if (answer.link() != link || report.isEmpty()) {
             throw new IOException("sequencer " + voter + " may have forgotten its vote");
         }
-        Lives heard = Report.decode(answer.body()).lives();
+        Lives heard = report.get().lives();
         peers.post(() -> peers.roll().learn(heard));
     }
 
     private Peer.Answer survey(int voter) throws IOException {
-        return await(peers.call(voter, PeerFrame.Type.SURVEY, PeerFrame.longs(-1)));
+        return await(peers.call(voter, Report.question(-1)));
     }
 
     /** Gives up as soon as the candidacy ends, so that the next need not wait for its timeout. */

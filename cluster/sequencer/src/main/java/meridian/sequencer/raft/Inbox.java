@@ -6,6 +6,12 @@ import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
+import meridian.protocol.links.OneShortDecoder;
+import meridian.protocol.links.RaftAppendDecoder;
+import meridian.protocol.links.RaftAppendedEncoder;
+import meridian.protocol.links.RaftTakeOverDecoder;
+import meridian.protocol.links.RaftVoteEncoder;
+import meridian.protocol.links.RaftVoteWantedDecoder;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.RejoinGuard;
@@ -49,14 +55,14 @@ final class Inbox {
         this.peers = peers;
         this.guard = guard;
         this.onCommit = onCommit;
-        handle(PeerFrame.Type.APPEND, this::onAppend);
-        handle(PeerFrame.Type.ONE_SHORT, this::onOneShort);
-        handle(PeerFrame.Type.VOTE, this::onVote);
-        handle(PeerFrame.Type.TAKE_OVER, this::onTakeOver);
+        handle(RaftAppendDecoder.TEMPLATE_ID, this::onAppend);
+        handle(OneShortDecoder.TEMPLATE_ID, this::onOneShort);
+        handle(RaftVoteWantedDecoder.TEMPLATE_ID, this::onVote);
+        handle(RaftTakeOverDecoder.TEMPLATE_ID, this::onTakeOver);
     }
 
-    private void handle(PeerFrame.Type type, Peers.Handler handler) {
-        peers.handle(type, (link, request) -> {
+    private void handle(int template, Peers.Handler handler) {
+        peers.handle(template, (link, request) -> {
             if (peers.roll().shutsOut(link)) {
                 link.close();
             } else {
@@ -132,7 +138,8 @@ final class Inbox {
 
     private void onOneShort(Link link, PeerFrame frame) {
         RatisServer ratis = member.server();
-        if (ratis != null && ratis.onOneShort(frame.longAt(0), frame.longAt(1))) {
+        OneShortDecoder entry = frame.as(new OneShortDecoder());
+        if (ratis != null && ratis.onOneShort(entry.term(), entry.index())) {
             onCommit.run();
         }
     }
@@ -154,8 +161,7 @@ final class Inbox {
     }
 
     private void reply(Link link, PeerFrame request, AppendEntriesReplyProto reply) {
-        peers.post(() ->
-                Protos.frame(PeerFrame.Type.APPENDED, request.call(), reply).sendOn(link));
+        peers.post(() -> request.answer(link, Protos.frame(new RaftAppendedEncoder(), reply)));
     }
 
     /** A candidate that has seen a commit ignores votes from empty logs, which after an override may be all there are. */
@@ -172,7 +178,7 @@ final class Inbox {
         RatisServer ratis = member.server();
         long votingTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         if (ratis == null || !guard.mayVote(votingTerm, Protos.position(request.getCandidateLastEntry()))) {
-            frame.answer(refusal(request, guard.floorTerm()).toByteArray()).sendOn(link);
+            frame.answer(link, Protos.frame(new RaftVoteEncoder(), refusal(request, guard.floorTerm())));
             return;
         }
         guard.memory().onTerm(request.getPreVote() ? 0 : votingTerm);
@@ -184,7 +190,7 @@ final class Inbox {
                     leaderLink = link;
                     leaderMessages++;
                 }
-                frame.answer(reply.toByteArray()).sendOn(link);
+                frame.answer(link, Protos.frame(new RaftVoteEncoder(), reply));
             });
         });
     }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.rejoin.Position;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -66,14 +67,14 @@ final class Protos {
         return TermIndex.valueOf(position.term(), position.index());
     }
 
-    static PeerFrame frame(PeerFrame.Type type, long call, MessageLite message) {
-        return fill(PeerFrame.allocate(type, call, message.getSerializedSize()), message);
+    static PeerFrame frame(MessageEncoderFlyweight kind, MessageLite message) {
+        return fill(PeerFrame.in(new byte[PeerFrame.lengthOf(kind, message.getSerializedSize())], kind), message);
     }
 
     /** Writes the message at the start of the frame's body. */
     static PeerFrame fill(PeerFrame frame, MessageLite message) {
         try {
-            message.writeTo(CodedOutputStream.newInstance(frame.bytes(), PeerFrame.BODY, frame.bodyBytes()));
+            message.writeTo(CodedOutputStream.newInstance(frame.bytes(), frame.bodyOffset(), frame.bodyBytes()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -82,7 +83,7 @@ final class Protos {
 
     /** The entries in the result share the frame's bytes. */
     static <T> T parse(Parser<T> parser, PeerFrame frame) throws IOException {
-        CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.bytes(), PeerFrame.BODY, frame.bodyBytes())
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.bytes(), frame.bodyOffset(), frame.bodyBytes())
                 .newCodedInput();
         in.enableAliasing(true);
         return parser.parseFrom(in);

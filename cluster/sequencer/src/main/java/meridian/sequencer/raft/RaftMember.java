@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
+import meridian.protocol.links.RaftTakeOverEncoder;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Stamp;
 import meridian.sequencer.peer.Lives;
@@ -380,7 +381,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             }
             if (open.leads()) {
                 byte[] request = open.takeOverRequest(successor).toByteArray();
-                peers.post(() -> peers.find(successor).ifPresent(peer -> peer.tell(PeerFrame.Type.TAKE_OVER, request)));
+                peers.post(() -> peers.find(successor)
+                        .ifPresent(peer -> peer.tell(PeerFrame.of(new RaftTakeOverEncoder(), request))));
             }
             LockSupport.parkNanos(URGE_AGAIN_NANOS);
         }

@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Link;
+import meridian.protocol.links.BehindEncoder;
+import meridian.protocol.links.OneShortEncoder;
+import meridian.protocol.links.RaftAppendEncoder;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
@@ -191,7 +194,7 @@ final class Replicator extends LogAppenderBase {
         long index = Math.min(replication.oneShortIndex(this), nextIndex - 1);
         if (index > toldOneShort) {
             toldOneShort = index;
-            PeerFrame.of(PeerFrame.Type.ONE_SHORT, PeerFrame.NO_ANSWER, PeerFrame.longs(term, index))
+            PeerFrame.of(new OneShortEncoder(), entry -> entry.term(term).index(index))
                     .queueOn(link);
         }
     }
@@ -269,11 +272,11 @@ final class Replicator extends LogAppenderBase {
     /** The link copies what it is given, so one array serves for every append. */
     private void queue(AppendEntriesRequestProto request, long call) {
         int bodyBytes = request.getSerializedSize();
-        if (frameBytes.length < PeerFrame.BODY + bodyBytes) {
-            frameBytes = new byte[PeerFrame.BODY + 2 * bodyBytes];
+        RaftAppendEncoder append = new RaftAppendEncoder();
+        if (frameBytes.length < PeerFrame.lengthOf(append, bodyBytes)) {
+            frameBytes = new byte[PeerFrame.lengthOf(append, 2 * bodyBytes)];
         }
-        Protos.fill(new PeerFrame(PeerFrame.Type.APPEND, call, frameBytes), request)
-                .queueOn(link, bodyBytes);
+        Protos.fill(PeerFrame.in(frameBytes, append).numbered(call), request).queueOn(link, bodyBytes);
     }
 
     private TermIndex previous() {
@@ -288,7 +291,7 @@ final class Replicator extends LogAppenderBase {
     private void sayBehind() {
         SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
         long neededIndex = Math.min(getRaftLog().getStartIndex(), snapshot.getIndex());
-        PeerFrame.of(PeerFrame.Type.BEHIND, PeerFrame.NO_ANSWER, PeerFrame.longs(neededIndex))
+        PeerFrame.of(new BehindEncoder(), behind -> behind.neededIndex(neededIndex))
                 .queueOn(link);
         probeFrom(getRaftLog().getNextIndex(), node.clock().nanoTime() + heartbeatNanos);
     }

@@ -2,8 +2,13 @@ package meridian.sequencer.rejoin;
 
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
+import meridian.protocol.links.ReportWantedEncoder;
+import meridian.protocol.links.SequencerReportDecoder;
+import meridian.protocol.links.SequencerReportEncoder;
 import meridian.sequencer.peer.Lives;
+import meridian.sequencer.peer.PeerFrame;
 
 /**
  * What a sequencer says about itself when a peer surveys it.
@@ -83,35 +88,52 @@ public record Report(
         return "sequencer " + id + " in term " + term + " at " + last + ", " + membership + ", " + flags;
     }
 
-    public byte[] encode() {
-        ByteBuffer out = ByteBuffer.allocate(
-                2 * Integer.BYTES + 7 * Long.BYTES + membership.encodedBytes() + lives.encodedBytes());
-        out.putInt(id).putLong(term);
-        last.encode(out);
-        membership.encode(out);
-        out.putInt(flags.stream().mapToInt(flag -> 1 << flag.ordinal()).sum());
-        out.putLong(epochNanos).putLong(venueNanos).putLong(reach);
-        return lives.encode(out.putLong(fingerprint)).array();
+    public PeerFrame encode() {
+        ByteBuffer body = ByteBuffer.allocate(membership.encodedBytes() + lives.encodedBytes());
+        membership.encode(body);
+        return PeerFrame.of(
+                new SequencerReportEncoder(),
+                report -> report.sequencerId(id)
+                        .term(term)
+                        .lastTerm(last.term())
+                        .lastIndex(last.index())
+                        .flags(flags.stream()
+                                .mapToLong(flag -> 1L << flag.ordinal())
+                                .sum())
+                        .epochNanos(epochNanos)
+                        .venueNanos(venueNanos)
+                        .reach(reach)
+                        .fingerprint(fingerprint),
+                lives.encode(body).array());
     }
 
-    public static Report decode(byte[] bytes) {
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        return new Report(
-                in.getInt(),
-                in.getLong(),
-                Position.decode(in),
-                Membership.decode(in),
-                decodeFlags(in.getInt()),
-                in.getLong(),
-                in.getLong(),
-                in.getLong(),
-                in.getLong(),
-                Lives.decode(in));
+    public static PeerFrame question(long fingerprintIndex) {
+        return PeerFrame.of(new ReportWantedEncoder(), question -> question.fingerprintIndex(fingerprintIndex));
     }
 
-    private static Set<Flag> decodeFlags(int bits) {
+    /** Empty if the peer has declined to report. */
+    public static Optional<Report> decode(PeerFrame answer) {
+        if (answer.template() != SequencerReportDecoder.TEMPLATE_ID) {
+            return Optional.empty();
+        }
+        SequencerReportDecoder report = answer.as(new SequencerReportDecoder());
+        ByteBuffer body = ByteBuffer.wrap(answer.body());
+        return Optional.of(new Report(
+                report.sequencerId(),
+                report.term(),
+                new Position(report.lastTerm(), report.lastIndex()),
+                Membership.decode(body),
+                decodeFlags(report.flags()),
+                report.epochNanos(),
+                report.venueNanos(),
+                report.reach(),
+                report.fingerprint(),
+                Lives.decode(body)));
+    }
+
+    private static Set<Flag> decodeFlags(long bits) {
         Set<Flag> flags = EnumSet.allOf(Flag.class);
-        flags.removeIf(flag -> (bits & 1 << flag.ordinal()) == 0);
+        flags.removeIf(flag -> (bits & 1L << flag.ordinal()) == 0);
         return flags;
     }
 }

@@ -21,6 +21,8 @@ import meridian.platform.config.FreePorts;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.links.RaftAppendDecoder;
+import meridian.protocol.links.RaftAppendEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -104,10 +106,10 @@ class DeathNoticesTest {
             Peers follower = new Peers(other, network);
             leader.roll().deathNoticeIs(SECRET);
             List<Link> fromLeader = new ArrayList<>();
-            follower.handle(PeerFrame.Type.APPEND, (link, frame) -> fromLeader.add(link));
+            follower.handle(RaftAppendDecoder.TEMPLATE_ID, (link, frame) -> fromLeader.add(link));
             Peer toFollower = leader.find(other.config().id()).orElseThrow();
             run(network, leader, () -> toFollower.link() != null);
-            toFollower.tell(PeerFrame.Type.APPEND, new byte[0]);
+            toFollower.tell(PeerFrame.of(new RaftAppendEncoder(), new byte[0]));
             run(network, leader, () -> !fromLeader.isEmpty());
 
             follower.onDeathNotice(SECRET + 1);

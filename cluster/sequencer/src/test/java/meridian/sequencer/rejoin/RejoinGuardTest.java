@@ -188,6 +188,7 @@ class RejoinGuardTest {
 
     private Report report(int id, long term, long lastIndex, Report.Flag... flags) {
         Position last = lastIndex < 0 ? Position.NONE : new Position(4, lastIndex);
-        return Report.decode(new Report(id, term, last, membership, Set.of(flags), 0, 0, 0, 0, lives).encode());
+        return Report.decode(new Report(id, term, last, membership, Set.of(flags), 0, 0, 0, 0, lives).encode())
+                .orElseThrow();
     }
 }

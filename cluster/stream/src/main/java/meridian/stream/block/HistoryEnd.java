@@ -32,18 +32,10 @@ public record HistoryEnd(Timelines timelines, long sequence) {
         return !includes(other) && !other.includes(this);
     }
 
-    public int encodedBytes() {
-        return timelines.encodedBytes() + Long.BYTES;
-    }
-
-    public ByteBuffer encode(ByteBuffer out) {
-        return timelines.encode(out).putLong(sequence);
-    }
-
-    /** Bytes that end early say nothing. */
-    public static HistoryEnd decode(ByteBuffer in) {
+    /** Timelines that end early say nothing. */
+    public static HistoryEnd decode(ByteBuffer timelines, long sequence) {
         try {
-            return new HistoryEnd(Timelines.decode(in), in.getLong());
+            return new HistoryEnd(Timelines.decode(timelines), sequence);
         } catch (BufferUnderflowException cutShort) {
             return NONE;
         }

@@ -7,6 +7,7 @@ import meridian.platform.Node;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.links.ReportWantedDecoder;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.CheckpointExchange;
 import meridian.sequencer.apply.CheckpointFile;
@@ -76,7 +77,7 @@ public final class SimulatedConsensus implements Duty {
         intake = new Intake(seat, venueClock, node::finalVersion, 0);
         surveyedNanos = node.clock().nanoTime();
         network.listen(node.config().serviceAddress(), Wire.PEER, intake);
-        peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
+        peers.handle(ReportWantedDecoder.TEMPLATE_ID, this::onSurvey);
     }
 
     @Override
@@ -113,7 +114,8 @@ public final class SimulatedConsensus implements Duty {
     }
 
     private void onSurvey(Link link, PeerFrame question) {
-        long fingerprint = fingerprints.at(question.longAt(0));
+        long fingerprint =
+                fingerprints.at(question.as(new ReportWantedDecoder()).fingerprintIndex());
         long epochNanos = node.clock().epochNanos();
         Report report = new Report(
                 node.config().id(),
@@ -126,6 +128,6 @@ public final class SimulatedConsensus implements Duty {
                 0,
                 fingerprint,
                 peers.roll().lives());
-        question.answer(report.encode()).sendOn(link);
+        question.answer(link, report.encode());
     }
 }
