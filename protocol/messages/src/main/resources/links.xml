@@ -180,4 +180,63 @@
   <sbe:message name="CallDeclined" id="53" description="The callee has no answer, or does not know the question">
     <field name="call" id="1" type="int64"/>
   </sbe:message>
+
+  <!-- Between replicas. A link carries one question and its answer. -->
+  <sbe:message name="SnapshotsWanted" id="60" description="Answered with the Numbers of the certified snapshots"/>
+  <sbe:message name="SnapshotPartWanted" id="61" description="Answered with a FilePart">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="fromByte" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="FreshSnapshotWanted" id="62" description="Answered with the Number of a snapshot that was taken for the asker, once it is certified. 0 if none is worth the wait"/>
+  <sbe:message name="ChainsWanted" id="63" description="Answered with the Numbers of the chain, as far as they are known">
+    <field name="firstSequence" id="1" type="int64"/>
+    <field name="lastSequence" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewestChunkWanted" id="64" description="Answered with a ChunkFound">
+    <field name="afterSequence" id="1" type="int64"/>
+    <field name="throughSequence" id="2" type="int64"/>
+    <field name="ofMarketData" id="3" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="ChunkPartWanted" id="65" description="Answered with a FilePart">
+    <field name="throughSequence" id="1" type="int64"/>
+    <field name="fromByte" id="2" type="int64"/>
+    <field name="ofMarketData" id="3" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="AvailabilityWanted" id="66" description="Answered with a SnapshotterState">
+    <field name="lastMarker" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NeededHistoryWanted" id="67" description="Answered with the Number of the record after which its archive needs the stream"/>
+  <sbe:message name="GivenUpWanted" id="68" description="Answered with the Number of the record up to which its archive has deleted responses and reports for their age"/>
+  <sbe:message name="KeepFromWanted" id="69" description="Answered with the Number of the second of running time from which all must be kept"/>
+  <sbe:message name="Number" id="70">
+    <field name="number" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Numbers" id="71" description="The body is any number of int64"/>
+  <sbe:message name="FilePart" id="72" description="The body is some bytes from there on, and none at the end of the file"/>
+  <sbe:message name="ChunkFound" id="73">
+    <field name="afterSequence" id="1" type="int64"/>
+    <field name="throughSequence" id="2" type="int64"/>
+    <field name="timelineId" id="3" type="int64"/>
+    <field name="second" id="4" type="int64"/>
+    <field name="bytes" id="5" type="int64" description="0 if there is none"/>
+  </sbe:message>
+  <sbe:message name="SnapshotterState" id="74" description="Neither is set while it loads or catches up">
+    <field name="saving" id="1" type="uint8"/>
+    <field name="serving" id="2" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="QuestionDeclined" id="75" description="It has no answer, or does not know the question"/>
+
+  <!-- With the output archive of a snapshotter. Answers come in the order of the questions, so it hangs up on any that it cannot read. -->
+  <sbe:message name="ArchiveRead" id="80">
+    <field name="checksum" id="1" type="int64" description="Of the next four fields"/>
+    <field name="stream" id="2" type="int64"/>
+    <field name="fromNumber" id="3" type="int64"/>
+    <field name="producedBy" id="4" type="int64"/>
+    <field name="maxMessages" id="5" type="int32"/>
+  </sbe:message>
+  <sbe:message name="ArchiveReply" id="81" description="The body is the messages, each after its length as a uint16">
+    <field name="checksum" id="1" type="int64"/>
+    <field name="number" id="2" type="int64"/>
+    <field name="kind" id="3" type="uint8" description="See ArchiveAnswer. An unknown kind means that it cannot say"/>
+  </sbe:message>
 </sbe:messageSchema>

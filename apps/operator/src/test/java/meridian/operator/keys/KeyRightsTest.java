@@ -32,6 +32,7 @@ import meridian.protocol.links.AnswerDecoder;
 import meridian.protocol.links.AttestationEncoder;
 import meridian.protocol.links.Feed;
 import meridian.protocol.links.GreetingEncoder;
+import meridian.protocol.links.SnapshotsWantedEncoder;
 import meridian.protocol.links.StreamDataDecoder;
 import meridian.protocol.links.StreamFetchEncoder;
 import meridian.protocol.links.StreamSubscriptionEncoder;
@@ -192,8 +193,14 @@ class KeyRightsTest {
                 sequencer.extraAddress(),
                 Burglary.linkMessage(
                         new GreetingEncoder(), greeting -> greeting.call(1).sequencerId(sequencer.id())));
-        ask("witness: list snapshots", witness.peerAddress(), frame(0, 18, 1, 0));
-        ask("snapshotter: list snapshots", risk.peerAddress(), frame(0, 18, 1, 0));
+        ask(
+                "witness: list snapshots",
+                witness.peerAddress(),
+                Burglary.linkMessage(new SnapshotsWantedEncoder(), noFields -> {}));
+        ask(
+                "snapshotter: list snapshots",
+                risk.peerAddress(),
+                Burglary.linkMessage(new SnapshotsWantedEncoder(), noFields -> {}));
         ask("snapshotter: open the archive of output", risk.extraAddress());
         role("gateway: ask as the front end's desk", witness.serviceAddress(NodeRole.GATEWAY), frontEndId);
         role("marketdata: ask", witness.serviceAddress(NodeRole.MARKETDATA), 0);
@@ -320,13 +327,6 @@ class KeyRightsTest {
     }
 
     /** A type, and zeros but for one number. */
-    private static UnsafeBuffer frame(int type, int length, int at, int number) {
-        UnsafeBuffer frame = new UnsafeBuffer(new byte[length]);
-        frame.putByte(0, (byte) type);
-        frame.putInt(at, number);
-        return frame;
-    }
-
     private long status(NodeConfig node, String figure) {
         return new AdminClient(cluster.config().keys())
                 .status(node)

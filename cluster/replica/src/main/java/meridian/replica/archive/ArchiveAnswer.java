@@ -2,19 +2,21 @@ package meridian.replica.archive;
 
 import java.nio.ByteOrder;
 import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
 import meridian.protocol.Envelope;
+import meridian.protocol.links.ArchiveReplyDecoder;
+import meridian.protocol.links.ArchiveReplyEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A frame from the server: its kind (1), a number (8), a checksum (8), and for {@link #MESSAGES} each one's length (2) and bytes.
+ * A frame from the server, which is an {@code ArchiveReply} of {@code links.xml}.
  * The checksum covers the stream and number that were asked for, and each message as it was when its page had just been verified.
  */
 final class ArchiveAnswer {
     static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
-    static final int NUMBER = 1;
-    static final int HEADER_BYTES = 17;
+    static final int HEADER_BYTES = LinkMessages.HEADER_BYTES + ArchiveReplyEncoder.BLOCK_LENGTH;
 
     /** Answers no question. The number grows for as long as a search for this client gets on. */
     static final byte HEARTBEAT = 0;
@@ -27,21 +29,26 @@ final class ArchiveAnswer {
 
     static final ArchiveQuestion NO_QUESTION = new ArchiveQuestion(0, 0, 0, 0);
 
-    private static final int CHECKSUM = 9;
     private static final int FULL_BYTES = 256 << 10;
     private static final int SHORT_BYTES = 4 << 10;
 
     private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
     private final UnsafeBuffer page = new UnsafeBuffer(0, 0);
+    private final LinkMessages messages = new LinkMessages();
+    private final ArchiveReplyEncoder reply = new ArchiveReplyEncoder();
+    private byte kind;
+    private long checksum;
     private int length;
 
     ArchiveAnswer(byte kind, long number, ArchiveQuestion question) {
         begin(kind, number, question);
     }
 
-    static boolean isIntact(DirectBuffer frame, int offset, int length, ArchiveQuestion question) {
-        long sum = headerSum(frame.getByte(offset), frame.getLong(offset + NUMBER, ORDER), question);
-        int at = HEADER_BYTES;
+    /** The offset and the length are those of its body. */
+    static boolean isIntact(
+            ArchiveReplyDecoder reply, DirectBuffer frame, int offset, int length, ArchiveQuestion question) {
+        long sum = headerSum((byte) reply.kind(), reply.number(), question);
+        int at = 0;
         while (at + Character.BYTES <= length) {
             int messageBytes = frame.getChar(offset + at, ORDER);
             at += Character.BYTES;
@@ -51,7 +58,7 @@ final class ArchiveAnswer {
             sum = MessageSum.of(sum, 0, frame, offset + at, messageBytes);
             at += messageBytes;
         }
-        return at == length && sum == frame.getLong(offset + CHECKSUM, ORDER);
+        return at == length && sum == reply.checksum();
     }
 
     /** Empties it, for the messages that this asks for. */
@@ -60,9 +67,9 @@ final class ArchiveAnswer {
     }
 
     ArchiveAnswer begin(byte kind, long number, ArchiveQuestion question) {
-        frame.putByte(0, kind);
-        frame.putLong(NUMBER, number, ORDER);
-        frame.putLong(CHECKSUM, headerSum(kind, number, question), ORDER);
+        this.kind = kind;
+        checksum = headerSum(kind, number, question);
+        messages.begin(reply, frame, 0).checksum(checksum).number(number).kind(kind);
         length = HEADER_BYTES;
         return this;
     }
@@ -79,12 +86,13 @@ final class ArchiveAnswer {
     }
 
     byte kind() {
-        return frame.getByte(0);
+        return kind;
     }
 
     void add(byte[] message, int offset, int messageLength) {
         page.wrap(message);
-        frame.putLong(CHECKSUM, MessageSum.of(frame.getLong(CHECKSUM, ORDER), 0, page, offset, messageLength), ORDER);
+        checksum = MessageSum.of(checksum, 0, page, offset, messageLength);
+        reply.checksum(checksum);
         frame.putChar(length, (char) messageLength, ORDER);
         frame.putBytes(length + Character.BYTES, message, offset, messageLength);
         length += Character.BYTES + messageLength;

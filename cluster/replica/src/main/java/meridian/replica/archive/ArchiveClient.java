@@ -7,8 +7,10 @@ import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
+import meridian.protocol.links.ArchiveReplyDecoder;
 import meridian.replica.History;
 import meridian.stream.net.Connection;
 import org.agrona.DirectBuffer;
@@ -29,6 +31,8 @@ public final class ArchiveClient implements AutoCloseable {
     private final Queue<Read> waiting = new ArrayDeque<>();
 
     private final Clock clock;
+    private final LinkMessages messages = new LinkMessages();
+    private final ArchiveReplyDecoder reply = new ArchiveReplyDecoder();
 
     private int preferred;
     private boolean closed;
@@ -159,7 +163,7 @@ public final class ArchiveClient implements AutoCloseable {
             }
             read.asked++;
             inFlight.add(read);
-            read.question.sendTo(link());
+            read.question.sendTo(messages, link());
         }
 
         @Override
@@ -167,15 +171,19 @@ public final class ArchiveClient implements AutoCloseable {
 
         @Override
         protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
-            if (!isIntact(frame, offset, length)) {
+            int template = messages.read(frame, offset, length);
+            if (template != ArchiveReplyDecoder.TEMPLATE_ID && template != LinkMessages.MALFORMED) {
+                return; // It is from a later release.
+            }
+            if (template == LinkMessages.MALFORMED || !isIntact(frame)) {
                 close();
                 return;
             }
             if (!answering) {
                 answering = true;
             }
-            byte kind = frame.getByte(offset);
-            long number = frame.getLong(offset + ArchiveAnswer.NUMBER, ArchiveAnswer.ORDER);
+            byte kind = (byte) reply.kind();
+            long number = reply.number();
             if (kind == ArchiveAnswer.HEARTBEAT) {
                 owingSinceNanos = number == chunksOpened ? owingSinceNanos : nowNanos;
                 chunksOpened = number;
@@ -185,7 +193,7 @@ public final class ArchiveClient implements AutoCloseable {
             Read read = inFlight.remove();
             if (kind == ArchiveAnswer.MESSAGES) {
                 preferred = (read.first + read.asked - 1) % snapshotters.length;
-                deliver(read, frame, offset + ArchiveAnswer.HEADER_BYTES, offset + length);
+                deliver(read, frame, messages.bodyOffset(), offset + length);
                 return;
             }
             if (kind == ArchiveAnswer.GONE) {
@@ -196,14 +204,13 @@ public final class ArchiveClient implements AutoCloseable {
             waiting.add(read);
         }
 
-        private boolean isIntact(DirectBuffer frame, int offset, int length) {
-            if (length < ArchiveAnswer.HEADER_BYTES) {
+        private boolean isIntact(DirectBuffer frame) {
+            boolean isHeartbeat = messages.as(reply).kind() == ArchiveAnswer.HEARTBEAT;
+            if (!isHeartbeat && inFlight.isEmpty()) {
                 return false;
             }
-            if (frame.getByte(offset) == ArchiveAnswer.HEARTBEAT) {
-                return ArchiveAnswer.isIntact(frame, offset, length, ArchiveAnswer.NO_QUESTION);
-            }
-            return !inFlight.isEmpty() && ArchiveAnswer.isIntact(frame, offset, length, inFlight.element().question);
+            ArchiveQuestion question = isHeartbeat ? ArchiveAnswer.NO_QUESTION : inFlight.element().question;
+            return ArchiveAnswer.isIntact(reply, frame, messages.bodyOffset(), messages.bodyBytes(), question);
         }
 
         private void deliver(Read read, DirectBuffer frame, int start, int end) {

@@ -1,45 +1,37 @@
 package meridian.replica.archive;
 
-import static meridian.replica.archive.ArchiveAnswer.ORDER;
-
 import meridian.platform.net.Link;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.ArchiveReadDecoder;
+import meridian.protocol.links.ArchiveReadEncoder;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A client's frame, which starts with a checksum (8). Answers come in the same order.
+ * What a client asks of an archive. Answers come in the same order.
  *
  * @param producedBy the first message wanted came from this record or an earlier one
  */
 record ArchiveQuestion(long stream, long fromNumber, int limit, long producedBy) {
-    private static final int BODY = Long.BYTES;
-    private static final int BYTES = BODY + 28;
-
-    static boolean isIntact(DirectBuffer frame, int offset, int length) {
-        return length == BYTES && frame.getLong(offset, ORDER) == checksum(frame, offset);
+    /** Null unless the frame is an intact question. */
+    static ArchiveQuestion read(LinkMessages messages, DirectBuffer frame, int offset, int length) {
+        if (messages.read(frame, offset, length) != ArchiveReadDecoder.TEMPLATE_ID) {
+            return null;
+        }
+        ArchiveReadDecoder read = messages.as(new ArchiveReadDecoder());
+        var question = new ArchiveQuestion(read.stream(), read.fromNumber(), read.maxMessages(), read.producedBy());
+        return question.checksum() == read.checksum() ? question : null;
     }
 
-    static ArchiveQuestion decode(DirectBuffer frame, int offset) {
-        int body = offset + BODY;
-        return new ArchiveQuestion(
-                frame.getLong(body, ORDER),
-                frame.getLong(body + 8, ORDER),
-                frame.getInt(body + 16, ORDER),
-                frame.getLong(body + 20, ORDER));
+    void sendTo(LinkMessages messages, Link link) {
+        messages.begin(new ArchiveReadEncoder()).checksum(checksum()).stream(stream)
+                .fromNumber(fromNumber)
+                .producedBy(producedBy)
+                .maxMessages(limit);
+        messages.sendAndFlush(link);
     }
 
-    void sendTo(Link link) {
-        UnsafeBuffer frame = new UnsafeBuffer(new byte[BYTES]);
-        frame.putLong(BODY, stream, ORDER);
-        frame.putLong(BODY + 8, fromNumber, ORDER);
-        frame.putInt(BODY + 16, limit, ORDER);
-        frame.putLong(BODY + 20, producedBy, ORDER);
-        frame.putLong(0, checksum(frame, 0), ORDER);
-        link.send(frame, 0, BYTES);
-        link.flush();
-    }
-
-    private static long checksum(DirectBuffer frame, int offset) {
-        return MessageSum.of(0, 0, frame, offset + BODY, BYTES - BODY);
+    private long checksum() {
+        long from = MessageSum.mix(MessageSum.mix(1, stream), fromNumber);
+        return MessageSum.mix(MessageSum.mix(from, producedBy), limit);
     }
 }

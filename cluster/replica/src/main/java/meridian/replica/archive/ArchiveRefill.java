@@ -113,9 +113,9 @@ public final class ArchiveRefill {
             return;
         }
         peers.newestChunk(peer, kind, gap.afterSequence(), gap.throughSequence())
-                .thenCompose(fields -> fields.length == 0
+                .thenCompose(found -> found.isEmpty()
                         ? CompletableFuture.completedFuture(gap.afterSequence())
-                        : copy(peer, kind, Chunk.describedAs(fields)))
+                        : copy(peer, kind, Chunk.named(found.get())))
                 .whenComplete((reached, failure) -> {
                     if (failure == null && reached < throughSequence) {
                         sweepOn(peer, kind, reached, swept);

@@ -11,6 +11,7 @@ import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import org.agrona.CloseHelper;
@@ -30,6 +31,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     private final AutoCloseable listener;
     private final List<Client> clients = new ArrayList<>();
     private final ArchiveAnswer heartbeat = new ArchiveAnswer(ArchiveAnswer.HEARTBEAT, 0, ArchiveAnswer.NO_QUESTION);
+    private final LinkMessages frames = new LinkMessages();
     private long heartbeatNanos;
     private volatile long reads;
 
@@ -107,10 +109,11 @@ final class ArchiveServer implements Duty, LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Client client = (Client) link.attachment();
-        if (!ArchiveQuestion.isIntact(frame, offset, length) || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
+        ArchiveQuestion question = ArchiveQuestion.read(frames, frame, offset, length);
+        if (question == null || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
             link.close();
         } else {
-            client.questions.add(ArchiveQuestion.decode(frame, offset));
+            client.questions.add(question);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import meridian.replica.peer.ChunkName;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
@@ -45,12 +46,12 @@ record Chunk(long afterSequence, long throughSequence, long timelineId, long sec
                 : Optional.empty();
     }
 
-    static Chunk describedAs(long[] fields) {
-        return new Chunk(fields[0], fields[1], fields[2], fields[3], fields[4]);
+    static Chunk named(ChunkName name) {
+        return new Chunk(name.afterSequence(), name.throughSequence(), name.timelineId(), name.second(), name.bytes());
     }
 
-    long[] describe() {
-        return new long[] {afterSequence, throughSequence, timelineId, second, bytes};
+    ChunkName name() {
+        return new ChunkName(afterSequence, throughSequence, timelineId, second, bytes);
     }
 
     Span span() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.peer.ChunkName;
 import meridian.replica.peer.OutputKind;
 
 /** A store for each kind of output, and the rules by which their chunks expire. Any thread may call. */
@@ -57,9 +58,9 @@ final class ChunkStores implements ArchivedFiles {
     }
 
     @Override
-    public long[] newestChunk(OutputKind kind, long afterSequence, long throughSequence) {
+    public Optional<ChunkName> newestChunk(OutputKind kind, long afterSequence, long throughSequence) {
         Chunk chunk = of(kind).holdings().newestIn(new Span(afterSequence, throughSequence));
-        return chunk == null ? new long[0] : chunk.describe();
+        return Optional.ofNullable(chunk).map(Chunk::name);
     }
 
     @Override

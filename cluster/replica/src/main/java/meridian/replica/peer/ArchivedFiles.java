@@ -1,11 +1,12 @@
 package meridian.replica.peer;
 
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** The files of an output archive, as other snapshotters may copy them. Any thread may ask, and may be blocked. */
 public interface ArchivedFiles {
-    /** The newest file with any of these records' output, as the archive describes one; empty if there is none. */
-    long[] newestChunk(OutputKind kind, long afterSequence, long throughSequence);
+    /** The newest file with any of these records' output. */
+    Optional<ChunkName> newestChunk(OutputKind kind, long afterSequence, long throughSequence);
 
     /** By its last record. Throws if there is none. */
     Path chunkFile(OutputKind kind, long throughSequence);

@@ -1,12 +1,6 @@
 package meridian.replica.peer;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -14,18 +8,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.AvailabilityWantedDecoder;
+import meridian.protocol.links.ChainsWantedDecoder;
+import meridian.protocol.links.ChunkFoundEncoder;
+import meridian.protocol.links.ChunkPartWantedDecoder;
+import meridian.protocol.links.FreshSnapshotWantedDecoder;
+import meridian.protocol.links.GivenUpWantedDecoder;
+import meridian.protocol.links.KeepFromWantedDecoder;
+import meridian.protocol.links.NeededHistoryWantedDecoder;
+import meridian.protocol.links.NewestChunkWantedDecoder;
+import meridian.protocol.links.QuestionDeclinedEncoder;
+import meridian.protocol.links.SnapshotPartWantedDecoder;
+import meridian.protocol.links.SnapshotsWantedDecoder;
+import meridian.protocol.links.SnapshotterStateEncoder;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.snapshot.SnapshotStore;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers other replicas' questions. Files are read off the replica's thread. */
 public final class PeerServer implements LinkHandler {
-    private static final int PART_BYTES = Miniature.size(2 << 20, 1 << 10);
-    private static final int MAX_CHAINS = PART_BYTES / Long.BYTES;
+    private static final int MAX_CHAINS = Reply.BODY_BYTES / Long.BYTES;
     private static final int MAX_SPARE_REPLIES = 8;
 
     /** What only the replica's thread knows. */
@@ -47,7 +52,9 @@ public final class PeerServer implements LinkHandler {
     private final Executor background;
     private final Executor replicaThread;
     /** Otherwise each snapshot that is fetched would leave its size in garbage. */
-    private final Deque<ByteBuffer> spareReplies = new ArrayDeque<>();
+    private final Deque<Reply> spareReplies = new ArrayDeque<>();
+
+    private final LinkMessages messages = new LinkMessages();
 
     public PeerServer(
             SnapshotStore snapshots,
@@ -67,44 +74,91 @@ public final class PeerServer implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-        if (length != PeerQuestion.LENGTH
-                || Byte.toUnsignedInt(frame.getByte(offset)) >= PeerQuestion.values().length) {
+        int question = messages.read(frame, offset, length);
+        if (question == LinkMessages.MALFORMED) {
             link.close();
             return;
         }
-        long first = frame.getLong(offset + 1);
-        long second = frame.getLong(offset + 1 + Long.BYTES);
-        OutputKind kind = frame.getByte(offset + PeerQuestion.OUTPUT_KIND) == OutputKind.MARKET_DATA.ordinal()
-                ? OutputKind.MARKET_DATA
-                : OutputKind.PRIVATE;
-        ByteBuffer reply = spareReplies.isEmpty() ? ByteBuffer.allocate(1 + PART_BYTES) : spareReplies.pop();
-        reply.clear().put(PeerQuestion.ANSWERED);
-        CompletableFuture<?> answer = switch (PeerQuestion.values()[frame.getByte(offset)]) {
-            case SNAPSHOTS -> inBackground(() -> reply.put(PeerQuestion.pack(snapshots.list())));
-            case SNAPSHOT_PART -> inBackground(() -> readPart(snapshots.file(first), second, reply));
-            case CHAINS ->
-                CompletableFuture.runAsync(() -> reply.put(PeerQuestion.pack(chains(first, second))), replicaThread);
-            case NEWEST_CHUNK ->
-                inBackground(() ->
-                        reply.put(PeerQuestion.pack(archive.get().orElseThrow().newestChunk(kind, first, second))));
-            case CHUNK_PART ->
-                inBackground(() -> readPart(archive.get().orElseThrow().chunkFile(kind, first), second, reply));
-            case NEEDS_HISTORY_AFTER ->
-                inBackground(() -> reply.putLong(archive.get().orElseThrow().needsHistoryAfter()));
-            case GIVEN_UP_THROUGH ->
-                inBackground(() -> reply.putLong(archive.get().orElseThrow().givenUpThrough()));
-            case KEEP_FROM ->
+        Reply reply = spareReplies.isEmpty() ? new Reply() : spareReplies.pop();
+        answer(question, reply)
+                .whenCompleteAsync(
+                        (done, failure) -> {
+                            if (failure != null) {
+                                reply.begin(new QuestionDeclinedEncoder());
+                            }
+                            send(link, reply);
+                        },
+                        replicaThread);
+    }
+
+    private CompletableFuture<?> answer(int question, Reply reply) {
+        return switch (question) {
+            case SnapshotsWantedDecoder.TEMPLATE_ID -> inBackground(() -> reply.numbers(snapshots.list()));
+            case SnapshotPartWantedDecoder.TEMPLATE_ID ->
+                snapshotPart(messages.as(new SnapshotPartWantedDecoder()), reply);
+            case FreshSnapshotWantedDecoder.TEMPLATE_ID ->
+                replica.freshSnapshot().thenAccept(reply::number);
+            case ChainsWantedDecoder.TEMPLATE_ID -> chains(messages.as(new ChainsWantedDecoder()), reply);
+            case NewestChunkWantedDecoder.TEMPLATE_ID ->
+                newestChunk(messages.as(new NewestChunkWantedDecoder()), reply);
+            case ChunkPartWantedDecoder.TEMPLATE_ID -> chunkPart(messages.as(new ChunkPartWantedDecoder()), reply);
+            case AvailabilityWantedDecoder.TEMPLATE_ID ->
+                availability(messages.as(new AvailabilityWantedDecoder()), reply);
+            case NeededHistoryWantedDecoder.TEMPLATE_ID ->
+                inBackground(() -> reply.number(archived().needsHistoryAfter()));
+            case GivenUpWantedDecoder.TEMPLATE_ID ->
+                inBackground(() -> reply.number(archived().givenUpThrough()));
+            case KeepFromWantedDecoder.TEMPLATE_ID ->
                 CompletableFuture.runAsync(
-                        () -> reply.putLong(replica.keepFromSecond().orElseThrow()), replicaThread);
-            case FRESH_SNAPSHOT -> replica.freshSnapshot().thenAccept(reply::putLong);
-            case AVAILABILITY ->
-                CompletableFuture.completedFuture(
-                        reply.put((byte) replica.availability(first).ordinal()));
+                        () -> reply.number(replica.keepFromSecond().orElseThrow()), replicaThread);
+            default -> CompletableFuture.failedFuture(new IOException("only a later release knows this question"));
         };
-        answer.whenCompleteAsync(
-                (done, failure) ->
-                        send(link, failure == null ? reply : reply.clear().put(PeerQuestion.REFUSED)),
-                replicaThread);
+    }
+
+    private CompletableFuture<?> snapshotPart(SnapshotPartWantedDecoder wanted, Reply reply) {
+        long sequence = wanted.sequence();
+        long fromByte = wanted.fromByte();
+        return inBackground(() -> reply.filePart(snapshots.file(sequence), fromByte));
+    }
+
+    private CompletableFuture<?> chains(ChainsWantedDecoder wanted, Reply reply) {
+        long first = wanted.firstSequence();
+        long last = wanted.lastSequence();
+        return CompletableFuture.runAsync(() -> reply.numbers(chains(first, last)), replicaThread);
+    }
+
+    private CompletableFuture<?> newestChunk(NewestChunkWantedDecoder wanted, Reply reply) {
+        OutputKind kind = OutputKind.of(wanted.ofMarketData());
+        long after = wanted.afterSequence();
+        long through = wanted.throughSequence();
+        return inBackground(() -> {
+            ChunkFoundEncoder found = reply.begin(new ChunkFoundEncoder());
+            archived()
+                    .newestChunk(kind, after, through)
+                    .ifPresent(chunk -> found.afterSequence(chunk.afterSequence())
+                            .throughSequence(chunk.throughSequence())
+                            .timelineId(chunk.timelineId())
+                            .second(chunk.second())
+                            .bytes(chunk.bytes()));
+        });
+    }
+
+    private CompletableFuture<?> chunkPart(ChunkPartWantedDecoder wanted, Reply reply) {
+        OutputKind kind = OutputKind.of(wanted.ofMarketData());
+        long through = wanted.throughSequence();
+        long fromByte = wanted.fromByte();
+        return inBackground(() -> reply.filePart(archived().chunkFile(kind, through), fromByte));
+    }
+
+    private CompletableFuture<?> availability(AvailabilityWantedDecoder wanted, Reply reply) {
+        Availability own = replica.availability(wanted.lastMarker());
+        return CompletableFuture.completedFuture(reply.begin(new SnapshotterStateEncoder())
+                .saving((short) (own == Availability.SAVING ? 1 : 0))
+                .serving((short) (own == Availability.SERVING ? 1 : 0)));
+    }
+
+    private ArchivedFiles archived() {
+        return archive.get().orElseThrow();
     }
 
     @Override
@@ -122,23 +176,8 @@ public final class PeerServer implements LinkHandler {
         return CompletableFuture.runAsync(work, background);
     }
 
-    private static void readPart(Path path, long offset, ByteBuffer into) {
-        try (FileChannel file = FileChannel.open(path)) {
-            file.position(offset);
-            for (int read = 0; read >= 0 && into.hasRemaining(); ) {
-                read = file.read(into);
-            }
-            if (Files.notExists(path)) {
-                throw new NoSuchFileException(path + " was retired, and may have been written over");
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void send(Link link, ByteBuffer reply) {
-        link.send(new UnsafeBuffer(reply.array()), 0, reply.position());
-        link.flush();
+    private void send(Link link, Reply reply) {
+        reply.sendOn(link);
         if (spareReplies.size() < MAX_SPARE_REPLIES) {
             spareReplies.push(reply);
         }

@@ -15,6 +15,7 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.replica.lineage.Stamp;
+import meridian.replica.peer.ChunkName;
 import meridian.replica.peer.OutputKind;
 import meridian.replica.peer.PeerClient;
 
@@ -125,7 +126,8 @@ public final class SnapshotSources {
         return node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(peer -> peer.id() != node.config().id())
                 .map(peer -> peers.newestChunk(peer, OutputKind.PRIVATE, 0, Long.MAX_VALUE)
-                        .thenApply(bounds -> bounds.length < 2 ? 0 : bounds[1])
+                        .thenApply(
+                                found -> found.map(ChunkName::throughSequence).orElse(0L))
                         .exceptionally(silent -> 0L))
                 .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));
     }

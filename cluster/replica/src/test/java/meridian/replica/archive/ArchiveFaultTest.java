@@ -12,9 +12,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.LinkMessages;
+import meridian.protocol.links.ArchiveReadEncoder;
+import meridian.protocol.links.ArchiveReplyDecoder;
 import meridian.replica.archive.SimulatedArchives.Reading;
 import meridian.replica.peer.OutputKind;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,7 +70,7 @@ class ArchiveFaultTest {
         venue.produce(RESPONSE, TRADER ^ 2, 100);
         venue.cut();
 
-        for (int at = 0; at < 28; at++) {
+        for (int at = 0; at < LinkMessages.HEADER_BYTES + ArchiveReadEncoder.BLOCK_LENGTH; at++) {
             int damaged = at;
             venue.onQuestion = frame -> {
                 frame[damaged] ^= 2;
@@ -170,7 +174,7 @@ class ArchiveFaultTest {
         venue.kill(1);
         venue.runMillis(500);
         long[] opened = {0};
-        venue.onAnswer = frame -> frame[0] == ArchiveAnswer.HEARTBEAT ? heartbeat(++opened[0]) : frame;
+        venue.onAnswer = frame -> isHeartbeat(frame) ? heartbeat(++opened[0]) : frame;
         int[] questions = {0};
         venue.onQuestion = frame -> {
             questions[0]++;
@@ -208,6 +212,12 @@ class ArchiveFaultTest {
         for (Path file : venue.snapshotters[0].files()) {
             new ChunkReader().verify(file);
         }
+    }
+
+    private static boolean isHeartbeat(byte[] frame) {
+        LinkMessages messages = new LinkMessages();
+        return messages.read(new UnsafeBuffer(frame), 0, frame.length) == ArchiveReplyDecoder.TEMPLATE_ID
+                && messages.as(new ArchiveReplyDecoder()).kind() == ArchiveAnswer.HEARTBEAT;
     }
 
     private static byte[] heartbeat(long chunksOpened) {
