@@ -21,4 +21,4 @@ A new timeline closes every connection, so the name in Login Accepted covers all
 
 ## Limit
 
-For a client that names no timeline, another program's use of the same session hides the loss. Only the name can tell those apart.
+For a client that names no timeline, another program's use of the same session hid the loss. [340](340-clients-that-name-no-timeline.md) ends that.

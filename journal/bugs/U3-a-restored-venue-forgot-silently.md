@@ -26,4 +26,4 @@ A new timeline closes every connection, so cancel-on-disconnect applies. The cor
 
 ## Limit
 
-A client that names no timeline is not told of a loss if another program has used its session since.
+A client that named no timeline was not told of a loss if another program had used its session since. That is [U21](U21-a-nameless-client-resumed-across-a-loss.md).

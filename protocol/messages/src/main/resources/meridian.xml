@@ -148,6 +148,7 @@
       <validValue name="ColdStart">2</validValue>
       <validValue name="RecordsGivenUp">3</validValue>
       <validValue name="Migrated">4</validValue>
+      <validValue name="Restored">5</validValue>
     </enum>
     <enum name="DiskLevel" encodingType="uint8">
       <validValue name="Ample">0</validValue>

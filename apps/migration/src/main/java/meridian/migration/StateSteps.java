@@ -89,6 +89,7 @@ final class StateSteps {
     private static void addStreamEnds(Tables state) {
         state.get("session").addColumn("outdated");
         state.get("login").addColumn("firstSentInTimeline");
+        state.get("login").addColumn("firstInDoubt");
         for (String table : new String[] {"responseEnds", "feedEnds"}) {
             state.add(
                     table,

@@ -3,6 +3,7 @@ package meridian.sequencer;
 import static meridian.protocol.sbe.TimelineCause.ColdStart;
 import static meridian.protocol.sbe.TimelineCause.Founded;
 import static meridian.protocol.sbe.TimelineCause.RecordsGivenUp;
+import static meridian.protocol.sbe.TimelineCause.Restored;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +82,21 @@ class TimelineTest {
             cluster.post(lost.get(0), "/admin/override", Map.of("reason", "two disks lost"));
             cluster.trade(100);
             assertThat(stopAndListCauses(cluster)).containsExactly(Founded, RecordsGivenUp);
+        }
+    }
+
+    @Test
+    void aStartFromCopiesIsARestoreAndTheNextStartIsNot() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            Map<String, Path> backup = backUp(cluster);
+            MEMBERS.forEach(cluster::crash);
+            restore(cluster, backup);
+            cluster.trade(100);
+            cluster.awaitAllApplied();
+            MEMBERS.forEach(cluster::stop);
+            start(cluster, MEMBERS);
+            cluster.trade(100);
+            assertThat(stopAndListCauses(cluster)).containsExactly(Founded, Restored, ColdStart);
         }
     }
 

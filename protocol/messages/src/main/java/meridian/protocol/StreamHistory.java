@@ -12,16 +12,19 @@ import org.agrona.MutableDirectBuffer;
  *
  * @param timeline the {@link TimelineName} of the present one
  * @param firstSent the lowest number that the present timeline can have sent, or {@link #NOTHING_SENT}
+ * @param firstInDoubt the lowest number that a client may hold from history that is known to be lost, or {@link #NO_DOUBT}
  * @param ends of the last few timelines that can have sent any, newest first
  */
-public record StreamHistory(long timeline, long firstSent, List<End> ends) {
+public record StreamHistory(long timeline, long firstSent, long firstInDoubt, List<End> ends) {
     public static final long NOTHING_SENT = Long.MAX_VALUE;
+    public static final long NO_DOUBT = 0;
     public static final int MOST_ENDS = 4;
-    public static final StreamHistory NONE = new StreamHistory(TimelineName.NONE, 0, List.of());
+    public static final StreamHistory NONE = new StreamHistory(TimelineName.NONE, 0, NO_DOUBT, List.of());
 
     private static final int FIRST_SENT = Long.BYTES;
-    private static final int COUNT = 2 * Long.BYTES;
-    private static final int ENDS = 3 * Long.BYTES;
+    private static final int FIRST_IN_DOUBT = 2 * Long.BYTES;
+    private static final int COUNT = 3 * Long.BYTES;
+    private static final int ENDS = 4 * Long.BYTES;
     private static final int END_BYTES = 2 * Long.BYTES;
     public static final int BYTES = ENDS + MOST_ENDS * END_BYTES;
 
@@ -32,6 +35,9 @@ public record StreamHistory(long timeline, long firstSent, List<End> ends) {
      * returns the last that is known to stand, which may be 0.
      */
     public OptionalLong lostAfter(long named, long nextNumber) {
+        if (isInDoubt(named, nextNumber)) {
+            return OptionalLong.of(firstInDoubt - 1);
+        }
         if (named == TimelineName.NONE) {
             long last = lastBeforeTimeline();
             return nextNumber > last + 1 && nextNumber < firstSent ? OptionalLong.of(last) : OptionalLong.empty();
@@ -44,6 +50,11 @@ public record StreamHistory(long timeline, long firstSent, List<End> ends) {
         return named != timeline && nextNumber > last + 1 ? OptionalLong.of(last) : OptionalLong.empty();
     }
 
+    /** Both branches have used these numbers, and without a timeline nothing says from which the client has them. */
+    public boolean isInDoubt(long named, long nextNumber) {
+        return named == TimelineName.NONE && firstInDoubt != NO_DOUBT && nextNumber > firstInDoubt;
+    }
+
     /** The highest number that an earlier timeline can have sent. */
     public long lastBeforeTimeline() {
         return ends.isEmpty() ? 0 : ends.get(0).lastNumber();
@@ -52,6 +63,7 @@ public record StreamHistory(long timeline, long firstSent, List<End> ends) {
     public void encode(MutableDirectBuffer bytes, int offset) {
         bytes.putLong(offset, timeline);
         bytes.putLong(offset + FIRST_SENT, firstSent);
+        bytes.putLong(offset + FIRST_IN_DOUBT, firstInDoubt);
         bytes.putInt(offset + COUNT, ends.size());
         for (int index = 0; index < ends.size(); index++) {
             int at = offset + ENDS + index * END_BYTES;
@@ -65,6 +77,10 @@ public record StreamHistory(long timeline, long firstSent, List<End> ends) {
                 .map(index -> offset + ENDS + index * END_BYTES)
                 .mapToObj(at -> new End(bytes.getLong(at), bytes.getLong(at + Long.BYTES)))
                 .toList();
-        return new StreamHistory(bytes.getLong(offset), bytes.getLong(offset + FIRST_SENT), ends);
+        return new StreamHistory(
+                bytes.getLong(offset),
+                bytes.getLong(offset + FIRST_SENT),
+                bytes.getLong(offset + FIRST_IN_DOUBT),
+                ends);
     }
 }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.sequencer.apply.CheckpointFile;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.peer.Peers;
@@ -169,7 +170,7 @@ public final class SimulatedLog {
         return new TimelineStart(
                 new SplittableRandom(seed << Integer.SIZE ^ scheduler.nanoTime()).nextLong(1, Long.MAX_VALUE),
                 ClusterConfig.NOT_FOUNDED,
-                false);
+                TimelineCause.ColdStart);
     }
 
     private boolean hasVotes(Seat candidate) {

@@ -224,6 +224,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.IN_TIMELINE, continuity.isInTimeline());
         set(flags, Flag.FOUNDER, guard.isFounder());
         set(flags, Flag.OVERRIDDEN, continuity.isOverridden());
+        set(flags, Flag.COPIED, continuity.isCopied());
         set(flags, Flag.LEADERLESS, watch.isLeaderless());
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());
         set(flags, Flag.BETTER_REACHED, betterReached);

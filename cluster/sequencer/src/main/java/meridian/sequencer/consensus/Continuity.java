@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import meridian.platform.config.ClusterId;
 import meridian.platform.disk.SharedDisk;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.rejoin.Report;
@@ -27,10 +28,12 @@ final class Continuity {
     private final long clusterId;
     private final Path founderMark;
     private final Path overriddenMark;
+    private final OriginalMark originalMark;
     private final Executor background;
     private final RandomGenerator random = new SecureRandom();
 
     private volatile boolean overridden;
+    private volatile boolean copied;
     private volatile boolean inTimeline;
     private long ledTerm = ReplicatedLog.NOT_LEADING;
     private long ledSinceNanos;
@@ -43,6 +46,8 @@ final class Continuity {
         founderMark = directory.resolve(ClusterId.FOUNDER_FILE);
         overriddenMark = directory.resolve("overridden");
         overridden = Files.exists(overriddenMark);
+        originalMark = new OriginalMark(directory);
+        copied = originalMark.isCopy();
     }
 
     /** Blocks on the disk, so that the next timeline names its cause even if this process does not live to see it. */
@@ -56,16 +61,17 @@ final class Continuity {
         boolean enters = trusted && followsLeader && !inTimeline;
         inTimeline = trusted && (inTimeline || followsLeader);
         if (enters) {
-            overridden = false;
-            background.execute(this::deleteMarks);
+            overridden = copied = false;
+            background.execute(this::settleMarks);
         }
     }
 
     /** A timeline has begun, so they have done their work. */
-    private void deleteMarks() {
+    private synchronized void settleMarks() {
         try {
             Files.deleteIfExists(founderMark);
             Files.deleteIfExists(overriddenMark);
+            originalMark.renew();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -77,6 +83,10 @@ final class Continuity {
 
     boolean isOverridden() {
         return overridden;
+    }
+
+    boolean isCopied() {
+        return copied;
     }
 
     /**
@@ -104,7 +114,11 @@ final class Continuity {
         // goes on.
         if (awaited.stream().allMatch(peer -> goesOn && peer.is(Flag.IN_TIMELINE))
                 && own.membership().isMajority(heardIds)) {
-            start = goesOn ? null : new TimelineStart(random.nextLong(1, Long.MAX_VALUE), clusterId, givenUp);
+            boolean restored = !own.membership().meetsEveryMajority(ids(heard, report -> !report.is(Flag.COPIED)));
+            TimelineCause cause = givenUp
+                    ? TimelineCause.RecordsGivenUp
+                    : restored ? TimelineCause.Restored : TimelineCause.ColdStart;
+            start = goesOn ? null : new TimelineStart(random.nextLong(1, Long.MAX_VALUE), clusterId, cause);
             decidedTerm = own.term();
         }
     }

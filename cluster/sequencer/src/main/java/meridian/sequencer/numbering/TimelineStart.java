@@ -13,20 +13,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A leader's decision to begin a timeline, which is the body of an {@link Entry} of its own.
  *
  * @param timelineId random and positive
- * @param recordsGivenUp an operator has said that history ends here, whatever was acknowledged
+ * @param cause as far as the leader knows. A cold start with no timeline before it is a founding or a migration
  */
-public record TimelineStart(long timelineId, long clusterId, boolean recordsGivenUp) {
+public record TimelineStart(long timelineId, long clusterId, TimelineCause cause) {
     static final int BYTES = 2 * Long.BYTES + 1;
 
     void encode(MutableDirectBuffer out, int offset) {
         out.putLong(offset, timelineId);
         out.putLong(offset + Long.BYTES, clusterId);
-        out.putByte(offset + 2 * Long.BYTES, (byte) (recordsGivenUp ? 1 : 0));
+        out.putByte(offset + 2 * Long.BYTES, (byte) cause.value());
     }
 
     static TimelineStart decode(DirectBuffer in, int offset) {
         return new TimelineStart(
-                in.getLong(offset), in.getLong(offset + Long.BYTES), in.getByte(offset + 2 * Long.BYTES) != 0);
+                in.getLong(offset),
+                in.getLong(offset + Long.BYTES),
+                TimelineCause.get(in.getByte(offset + 2 * Long.BYTES)));
     }
 
     /** The payload of the timeline's first record, given where its parent ends. */
@@ -42,10 +44,8 @@ public record TimelineStart(long timelineId, long clusterId, boolean recordsGive
     }
 
     private TimelineCause cause(long parentId, long parentLastSequence) {
-        if (recordsGivenUp) {
-            return TimelineCause.RecordsGivenUp;
-        } else if (parentId != Timelines.NO_ID) {
-            return TimelineCause.ColdStart;
+        if (cause != TimelineCause.ColdStart || parentId != Timelines.NO_ID) {
+            return cause;
         }
         return parentLastSequence == 0 ? TimelineCause.Founded : TimelineCause.Migrated;
     }

@@ -67,7 +67,9 @@ public record Report(
         /** The cluster was founded on its disk, and it has yet to hear of any log with entries. */
         FOUNDER,
         /** An operator has overridden its survey, and no leader has taken input since. */
-        OVERRIDDEN
+        OVERRIDDEN,
+        /** Its directory is a copy, which may be old, and it has applied no live leader's input on it. */
+        COPIED
     }
 
     public boolean is(Flag flag) {

@@ -15,6 +15,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.version.ClusterVersions;
 import meridian.stream.block.Block;
@@ -191,7 +192,7 @@ class NumberingTest {
 
     @Test
     void noNodeCanBeginATimeline() {
-        DirectBuffer forged = new TimelineStart(11, 99, false).message(0, 0);
+        DirectBuffer forged = new TimelineStart(11, 99, TimelineCause.ColdStart).message(0, 0);
         Batch batch = batch(1, 1, new Input(SERVICE, 0, 0, 0));
         batch.add(SERVICE, 30, 0, 0, forged, 0, forged.capacity());
 
@@ -199,8 +200,12 @@ class NumberingTest {
     }
 
     private String begin(long timelineId, boolean recordsGivenUp) {
-        block = numbering.apply(new UnsafeBuffer(
-                Entry.beginning(ClusterVersions.FIRST, new TimelineStart(timelineId, 99, recordsGivenUp), 0, 0)));
+        block = numbering.apply(new UnsafeBuffer(Entry.beginning(
+                ClusterVersions.FIRST,
+                new TimelineStart(
+                        timelineId, 99, recordsGivenUp ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart),
+                0,
+                0)));
         assertThat(block.count()).isOne();
         assertThat(block.timelineId()).isEqualTo(timelineId);
         var started = new TimelineStartedDecoder()

@@ -239,8 +239,12 @@ public final class Members {
     }
 
     public void onTimelineStarted() {
+        boolean followsALoss = timelines.followsALoss(timelines.current());
         sessions.forEach(id -> {
             session.moveTo(id).setOutdated(logins.isLoggedIn(logins.check(id)));
+            if (followsALoss) {
+                logins.doubtFrom(id, session.lastResponseNumber() + 1);
+            }
             if (logins.firstSent(id) != StreamHistory.NOTHING_SENT) {
                 responseEnds.record(id, session.lastResponseNumber());
                 logins.setFirstSent(id, StreamHistory.NOTHING_SENT);

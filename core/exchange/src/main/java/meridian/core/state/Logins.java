@@ -6,6 +6,7 @@ import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
 import meridian.protocol.Credential;
+import meridian.protocol.StreamHistory;
 
 /** The seldom used half of each session. */
 public final class Logins extends DenseTable {
@@ -21,6 +22,7 @@ public final class Logins extends DenseTable {
     private static final Column SINCE_LAST_REPORT = LAYOUT.number("sinceLastReport");
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
     private static final Column FIRST_SENT = LAYOUT.number("firstSentInTimeline");
+    private static final Column FIRST_IN_DOUBT = LAYOUT.number("firstInDoubt");
 
     /** No part of the state: it tells those who read this copy when to look at a credential again. */
     private long credentialsSet;
@@ -37,6 +39,7 @@ public final class Logins extends DenseTable {
     public void setCredential(int session, byte[] credential) {
         set(insert(session), OPENED, true);
         setBytes(session, CREDENTIAL, credential);
+        set(session, FIRST_IN_DOUBT, StreamHistory.NO_DOUBT);
         credentialsSet++;
     }
 
@@ -80,6 +83,17 @@ public final class Logins extends DenseTable {
 
     public void setFirstSent(int session, long response) {
         set(check(session), FIRST_SENT, response);
+    }
+
+    /** The lowest number that lost history can have given to a response for a holder of the present password. */
+    public long firstInDoubt(int session) {
+        return get(check(session), FIRST_IN_DOUBT);
+    }
+
+    public void doubtFrom(int session, long response) {
+        if (firstInDoubt(session) == StreamHistory.NO_DOUBT) {
+            set(session, FIRST_IN_DOUBT, response);
+        }
     }
 
     public void logOut(int session) {

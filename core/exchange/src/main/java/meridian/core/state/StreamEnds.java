@@ -46,6 +46,16 @@ public final class StreamEnds extends DenseTable {
         set(row, lastNumbers[0], lastNumber);
     }
 
+    /** The last number when that timeline began, or 0 if it is not remembered. */
+    public long before(int timeline, int key) {
+        for (int place = 0; place < MOST_ENDS && exists(key); place++) {
+            if (getInt(key, successors[place]) == timeline) {
+                return get(key, lastNumbers[place]);
+            }
+        }
+        return 0;
+    }
+
     public List<End> of(int key) {
         List<End> ends = new ArrayList<>();
         for (int place = 0; place < MOST_ENDS && exists(key) && is(key, successors[place]); place++) {

@@ -42,6 +42,12 @@ public final class Timelines extends DenseTable {
         return current() != 0 && firstSequence(current()) > 1;
     }
 
+    /** Whether the venue knew, when that timeline began, that clients may have heard of records which it lacks. */
+    public boolean followsALoss(int number) {
+        long cause = get(check(number), CAUSE);
+        return cause == TimelineCause.RecordsGivenUp.value() || cause == TimelineCause.Restored.value();
+    }
+
     public long id(int number) {
         return number == 0 ? 0 : get(check(number), ID);
     }

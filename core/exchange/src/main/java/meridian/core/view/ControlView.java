@@ -76,13 +76,22 @@ public final class ControlView {
     }
 
     public StreamHistory responseHistory(int sessionId) {
-        long firstSent = state.logins.exists(sessionId) ? state.logins.firstSent(sessionId) : 0;
-        return new StreamHistory(TimelineName.of(timelineId()), firstSent, state.responseEnds.of(sessionId));
+        boolean exists = state.logins.exists(sessionId);
+        return new StreamHistory(
+                TimelineName.of(timelineId()),
+                exists ? state.logins.firstSent(sessionId) : 0,
+                exists ? state.logins.firstInDoubt(sessionId) : StreamHistory.NO_DOUBT,
+                state.responseEnds.of(sessionId));
     }
 
     /** Subscriptions are not sequenced, so any part of a feed may have been sent. */
     public StreamHistory feedHistory(int instrumentId) {
-        return new StreamHistory(TimelineName.of(timelineId()), 0, state.feedEnds.of(instrumentId));
+        long firstInDoubt = IntStream.rangeClosed(1, timelines.current())
+                .filter(timelines::followsALoss)
+                .mapToLong(number -> state.feedEnds.before(number, instrumentId) + 1)
+                .findFirst()
+                .orElse(StreamHistory.NO_DOUBT);
+        return new StreamHistory(TimelineName.of(timelineId()), 0, firstInDoubt, state.feedEnds.of(instrumentId));
     }
 
     /** The version that new listings take. */

@@ -130,14 +130,14 @@ final class Subscriber extends SoupConnection {
     /** For a subscriber whose numbers are from another timeline, or that does not say. */
     private boolean resume(int instrumentId, BookView view, long from, long named) {
         Book book = feeds.book(instrumentId);
-        if (named == TimelineName.NONE && from <= book.lastNumber() + 1) {
-            return start(instrumentId, view, from);
-        }
         StreamHistory history = book.history(instrumentId, feeds.replicas());
         if (history == null) {
             return false;
         }
-        boolean unnamedAndAhead = named == TimelineName.NONE && !history.ends().isEmpty();
+        boolean unnamedAndAhead = named == TimelineName.NONE
+                && !history.isInDoubt(named, from)
+                && from > book.lastNumber() + 1
+                && !history.ends().isEmpty();
         OptionalLong lostAfter =
                 unnamedAndAhead ? OptionalLong.of(history.lastBeforeTimeline()) : history.lostAfter(named, from);
         if (lostAfter.isEmpty()) {
@@ -149,8 +149,8 @@ final class Subscriber extends SoupConnection {
         tell(new Notice(
                 Notice.Code.HISTORY_LOST,
                 lostAfter.getAsLong(),
-                "history was lost: the venue has no record of sending message " + (from - 1) + " of instrument "
-                        + instrumentId + ". Start again from a snapshot"));
+                "history was lost: the venue cannot vouch for message " + (from - 1) + " of instrument " + instrumentId
+                        + ". Start again from a snapshot"));
         // One that knows nothing of timelines knows how to recover from the older reason.
         refuse(
                 instrumentId,

@@ -258,11 +258,13 @@ final class Logins {
         } else if (!verdict.current()) {
             attempt.tryAgain("the venue is behind");
         } else {
-            String text =
-                    "history was lost: the venue has no record of sending response " + (attempt.firstResponse() - 1)
-                            + ", as after a restore from a backup. "
-                            + (lastStanding == 0 ? "Any earlier response" : "Any response after number " + lastStanding)
-                            + " may have been undone. Reconcile the account, and then log in afresh";
+            String undone = (lastStanding == 0 ? "Any earlier response" : "Any response after number " + lastStanding)
+                    + " may have been undone. Reconcile the account, and ";
+            String text = verdict.responses().isInDoubt(attempt.timeline(), attempt.firstResponse())
+                    ? "history was lost, and this login names no timeline. " + undone
+                            + "ask the operator for a new password, without which it cannot resume again"
+                    : "history was lost: the venue has no record of sending response " + (attempt.firstResponse() - 1)
+                            + ", as after a restore from a backup. " + undone + "then log in afresh";
             attempt.connection().tell(Code.HISTORY_LOST, lastStanding, text);
             attempt.connection().close(Code.IN_THE_FUTURE, verdict.lastResponse(), text);
         }

@@ -205,6 +205,10 @@ final class SteppedVenue implements Clock {
 
     /** Every sequencer starts again, and venue time leaves out so much of their outage. */
     void startTimeline(long unmeasuredMillis) {
+        startTimeline(unmeasuredMillis, TimelineCause.ColdStart);
+    }
+
+    void startTimeline(long unmeasuredMillis, TimelineCause cause) {
         missedMillis += unmeasuredMillis;
         quorum = true;
         sequence.append(
@@ -212,7 +216,7 @@ final class SteppedVenue implements Clock {
                 0,
                 Messages.of(
                         new TimelineStartedEncoder(),
-                        started -> started.timelineId(0xA000 + ++timelines).cause(TimelineCause.ColdStart)));
+                        started -> started.timelineId(0xA000 + ++timelines).cause(cause)));
     }
 
     /** Replicas that agree keep one copy of a response between them, so that a long test fits in memory. */

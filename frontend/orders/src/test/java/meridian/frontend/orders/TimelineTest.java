@@ -14,12 +14,14 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nobody resumes across lost history (U3), and no deadline or price outlives its timeline (D28). */
@@ -87,6 +89,36 @@ class TimelineTest {
         expectHistoryLost(refused);
         assertThat(refused.notices.get(0).number()).isEqualTo(last);
         assertThat(resume(FIRST_TIMELINE, last + 1).accepted).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', Restored", "MERIDIAN, Restored", "'', RecordsGivenUp"})
+    void afterALossSoIsAClientThatNamesNone(String name, TimelineCause cause) {
+        long last = restOrdersAndRestart(cause);
+        crossThem();
+        BareClient anotherProgram = resume("", 1);
+        assertThat(anotherProgram.last().number()).isGreaterThan(last + 2);
+
+        BareClient refused = resume(name, last + 2);
+
+        expectHistoryLost(refused);
+        assertThat(refused.notices.get(0).number()).isEqualTo(last);
+        assertThat(refused.lastNotice().text()).endsWith("a new password, without which it cannot resume again");
+        assertThat(resume(anotherProgram.timeline, last + 2).accepted).isTrue();
+        assertThat(resume(name, last + 1).accepted).isTrue();
+        venue.startTimeline(0, cause);
+        venue.runMillis(20);
+        expectHistoryLost(resume(name, last + 2));
+    }
+
+    @Test
+    void aNewPasswordLetsItResumeAgain() {
+        restOrdersAndRestart(TimelineCause.Restored);
+        venue.changePassword(ALICE, "second");
+        venue.runMillis(20);
+        long next = resume("second", "", 0).last().number() + 1;
+
+        assertThat(resume("second", "", next).accepted).isTrue();
     }
 
     @Test
@@ -161,8 +193,7 @@ class TimelineTest {
     void soIsOneFromAClientThatKnowsTheTimeBetterThanALaggingFrontEnd() {
         BareClient first = resume("", 0);
         outage(8_000, 0);
-        venue.lagReplicasOf(2, 300);
-        venue.runMillis(1_000);
+        venue.lagReplicasOf(2, 200);
 
         BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
         venue.runMillis(400);
@@ -217,11 +248,15 @@ class TimelineTest {
 
     /** Returns the number of Alice's last response. */
     private long restOrdersAndRestart() {
+        return restOrdersAndRestart(TimelineCause.ColdStart);
+    }
+
+    private long restOrdersAndRestart(TimelineCause cause) {
         BareClient alice = resume("", 0);
         alice.orders(1, 3);
         venue.runMillis(10);
         long last = alice.last().number();
-        venue.startTimeline(0);
+        venue.startTimeline(0, cause);
         venue.runMillis(20);
 
         assertThat(alice.timeline).isEqualTo(FIRST_TIMELINE);
@@ -238,8 +273,12 @@ class TimelineTest {
     }
 
     private BareClient resume(String timeline, long firstResponse) {
+        return resume(SteppedVenue.PASSWORD, timeline, firstResponse);
+    }
+
+    private BareClient resume(String password, String timeline, long firstResponse) {
         BareClient client = new BareClient(venue, 1);
-        client.send(new LoginRequest(Integer.toString(ALICE), SteppedVenue.PASSWORD, timeline, firstResponse).encode());
+        client.send(new LoginRequest(Integer.toString(ALICE), password, timeline, firstResponse).encode());
         venue.runMillis(600);
         return client;
     }

@@ -10,6 +10,7 @@ import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.TimelineCause;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,40 @@ class LostFeedHistoryTest {
         restart();
 
         assertThat(refusal(view, last() + 2, "")).isEqualTo("1 NoLongerRetained 0");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Orders", "Levels", "Conflated"})
+    void afterALossItIsRefusedThoughTheNumberExistsAgain(BookView view) {
+        long end = followAndLeave(view);
+        venue.startTimeline(0xC, TimelineCause.Restored);
+        restart();
+        venue.run(1_000);
+        venue.runUntil("a new connection", client::connected);
+
+        assertThat(refusal(view, end + 2, "")).isEqualTo("1 NoLongerRetained 0");
+        client.subscribe(1, view, end + 1, "");
+        venue.runUntil("the feed", () -> client.nextNumber(1) > end + 1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Orders", "Levels"})
+    void withoutALossItResumesInTheNewTimeline(BookView view) {
+        restart();
+        long next = followAndLeave(view) + 1;
+        venue.churn(100, 1);
+
+        client.subscribe(1, view, next, "");
+        venue.runUntil("the feed", () -> client.nextNumber(1) == last() + 1);
+        assertThat(subscriber.refusals).isEmpty();
+    }
+
+    private long followAndLeave(BookView view) {
+        client.subscribe(1, view, MarketDataClient.FROM_SNAPSHOT);
+        venue.runUntil("a book to go on from", () -> client.nextNumber(1) == last() + 1);
+        client.unsubscribe(1);
+        venue.run(10);
+        return last();
     }
 
     private long restart() {

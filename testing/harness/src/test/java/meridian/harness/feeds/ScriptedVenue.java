@@ -208,10 +208,14 @@ final class ScriptedVenue implements Clock, Network {
     }
 
     void startTimeline(long id) {
+        startTimeline(id, TimelineCause.ColdStart);
+    }
+
+    void startTimeline(long id, TimelineCause cause) {
         submit(
                 RecordKind.SERVICE,
                 0,
-                blank(new TimelineStartedEncoder()).timelineId(id).cause(TimelineCause.ColdStart));
+                blank(new TimelineStartedEncoder()).timelineId(id).cause(cause));
     }
 
     /** The old price ends with its timeline, and nobody can trade without one. */
