@@ -185,6 +185,7 @@
       <validValue name="NoLongerRetained">6</validValue>
       <validValue name="Behind">7</validValue>
       <validValue name="HistoryLost">8</validValue>
+      <validValue name="UnknownQuery">9</validValue>
     </enum>
   </types>
 
@@ -404,7 +405,6 @@
     <field name="retentionSeconds" id="4" type="int32" sinceVersion="3"/>
     <field name="clusterVersion" id="5" type="uint16" sinceVersion="3"/>
   </sbe:message>
-  <!-- A risk replica lengthens the block by 8 bytes that only it reads (Echo), so a new field must leave room for them. -->
   <sbe:message name="NodeAlive" id="62">
     <field name="incarnation" id="1" type="int32"/>
     <field name="oldestRules" id="2" type="uint8"/>
@@ -798,7 +798,7 @@
     <field name="gatewayIncarnation" id="3" type="int32"/>
   </sbe:message>
 
-  <!-- Queries to risk replicas: docs/queries.md. -->
+  <!-- Queries to risk replicas: docs/queries.md. They have the IDs from 230 to 239, and all begin as a ReferenceQuery does. -->
   <sbe:message name="AccountQuery" id="230">
     <field name="queryId" id="1" type="int64"/>
     <field name="minSequence" id="2" type="int64"/>

@@ -30,9 +30,10 @@ class ReleaseUpgradeTest {
     private static final boolean IN_FULL = LONGEST_WAIT_MILLIS != null;
     private static final String STRAGGLER = "risk-2";
 
+    private static Path newerHome;
+
     private Distribution older;
     private Distribution newer;
-    private Path newerHome;
     private int version;
     private LocalCluster cluster;
     private OldCluster outside;
@@ -69,15 +70,46 @@ class ReleaseUpgradeTest {
             assertThat(Long.valueOf(summary.substring(0, summary.indexOf(' '))))
                     .isLessThanOrEqualTo(LONGEST_WAIT_MILLIS);
         }
+        expectNoDispute();
+    }
+
+    /** A roll is over too soon for most of this to happen in it by chance. */
+    @Test
+    @Timeout(600)
+    void theTwoReleasesMakeTheSameBytesSideBySide(@TempDir Path directory) throws IOException {
+        start(directory);
+        cluster.stop();
+        for (NodeConfig node : cluster.config().nodes()) {
+            cluster.start(node.name(), node.name().endsWith("-1") ? newer : older); // This begins a timeline.
+        }
+        cluster.awaitReady(PATIENCE);
+
+        meridian("disable-session " + ExampleVenue.BOB);
+        assertThat(Shell.succeedInTime(directory, "order buy 0.01 BTC-USD 50000"))
+                .isNotEmpty();
+        for (NodeConfig frontEnd : cluster.config().frontEnds()) {
+            cluster.process(frontEnd.name()).kill();
+            assertThat(Shell.succeed(directory, "book BTC-USD --depth 100")).containsPattern("50,?000");
+            assertThat(Shell.succeed(directory, "account")).contains("BTC");
+            cluster.start(frontEnd.name());
+            cluster.awaitReady(PATIENCE);
+        }
+        expectAgreement();
+        expectNoDispute();
+    }
+
+    private void expectNoDispute() throws IOException {
         for (NodeConfig node : cluster.config().nodes()) {
             assertThat(Files.readString(cluster.process(node.name()).log()))
-                    .doesNotContain(": fence: ", "copies_differ");
+                    .doesNotContain(": fence: ", "copies_differ", "sequencer_dissent");
         }
     }
 
     private void start(Path directory) throws IOException {
         String named = System.getProperty("upgrade.new");
-        newerHome = named == null ? OldCluster.builtBy("../../testing/upgrade/next-version") : Path.of(named);
+        if (newerHome == null) {
+            newerHome = named == null ? OldCluster.builtBy("../../testing/upgrade/next-version") : Path.of(named);
+        }
         newer = Distribution.at(newerHome);
         older = Distribution.named(System.getProperty("upgrade.old", "current"));
         version = newer.newestClusterVersion();

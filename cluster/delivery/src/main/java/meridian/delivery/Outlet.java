@@ -124,6 +124,10 @@ final class Outlet {
         return work;
     }
 
+    void forget(Question question) {
+        unanswered.remove(question.id());
+    }
+
     boolean awaits(Question question) {
         return link.isOpen() && unanswered.get(question.id()) == question;
     }

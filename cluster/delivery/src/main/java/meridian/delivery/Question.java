@@ -80,6 +80,10 @@ public final class Question {
         return outlet == other.outlet;
     }
 
+    public void leaveUnanswered() {
+        outlet.forget(this);
+    }
+
     public void hangUp() {
         outlet.close();
     }

@@ -38,13 +38,15 @@ public final class DropCopy implements RoleFactory {
     public Role open(ReplicaContext replica) {
         PacedLooks looks = new PacedLooks(replica);
         FirmReaders readers = new FirmReaders(looks);
-        FrontEnds frontEnds = new FrontEnds(replica, NodeRole.DROPCOPY, Channel.CLEARING, question -> {
-            if (question.topic() == ReportCount.TOPIC) {
-                readers.count(question);
-            } else {
-                looks.add(question, LISTING_MICROS, DropCopy::notations, Notations::encode);
-            }
-        });
+        FrontEnds frontEnds = new FrontEnds(
+                replica,
+                NodeRole.DROPCOPY,
+                Channel.CLEARING,
+                Map.of(
+                        ReportCount.TOPIC,
+                        readers::count,
+                        Notations.TOPIC,
+                        question -> looks.add(question, LISTING_MICROS, DropCopy::notations, Notations::encode)));
         frontEnds.keepReplaysTo(readers::mayRead);
         return new Publisher(frontEnds.outlets(), looks);
     }

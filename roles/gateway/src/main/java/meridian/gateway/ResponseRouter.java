@@ -1,11 +1,13 @@
 package meridian.gateway;
 
 import java.util.Arrays;
+import java.util.Map;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
+import meridian.delivery.orders.Standing;
 import meridian.platform.Miniature;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -117,7 +119,8 @@ final class ResponseRouter implements Role {
             if (desks.length == SESSIONS_PER_LOOK) {
                 learnDesks(firstSessionId + SESSIONS_PER_LOOK);
             } else {
-                frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answer);
+                frontEnds = new FrontEnds(
+                        replica, NodeRole.GATEWAY, Channel.RESPONSE, Map.of(Standing.TOPIC, this::answer));
                 frontEnds.outlets().admitOnly(new Greetings(replica.node()));
                 frontEnds.outlets().tellWhatRiskHasApplied(replica::appliedByRisk);
                 frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);

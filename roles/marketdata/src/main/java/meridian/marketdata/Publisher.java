@@ -1,5 +1,6 @@
 package meridian.marketdata;
 
+import java.util.Map;
 import meridian.core.Core;
 import meridian.delivery.Question;
 import meridian.delivery.topics.BookRange;
@@ -25,7 +26,17 @@ final class Publisher implements Role {
     Publisher(ReplicaContext replica) {
         looks = new PacedLooks(replica);
         display = new Display(replica);
-        frontEnds = new FrontEnds(replica, NodeRole.MARKETDATA, Channel.FEED, this::onQuestion);
+        frontEnds = new FrontEnds(
+                replica,
+                NodeRole.MARKETDATA,
+                Channel.FEED,
+                Map.of(
+                        BookRange.TOPIC,
+                        this::readRange,
+                        FeedNumbers.TOPIC,
+                        this::readNumbers,
+                        FeedHistory.TOPIC,
+                        this::readHistory));
     }
 
     @Override
@@ -49,16 +60,16 @@ final class Publisher implements Role {
         frontEnds.outlets().close();
     }
 
-    private void onQuestion(Question question) {
-        if (question.topic() == FeedNumbers.TOPIC) {
-            looks.add(question, FEED_NUMBERS_MICROS, Publisher::feedNumbers, FeedNumbers::encode);
-            return;
-        }
-        if (question.topic() == FeedHistory.TOPIC) {
-            int instrumentId = FeedHistory.instrumentId(question.body());
-            looks.add(question, 1, core -> core.control().feedHistory(instrumentId), FeedHistory::answer);
-            return;
-        }
+    private void readNumbers(Question question) {
+        looks.add(question, FEED_NUMBERS_MICROS, Publisher::feedNumbers, FeedNumbers::encode);
+    }
+
+    private void readHistory(Question question) {
+        int instrumentId = FeedHistory.instrumentId(question.body());
+        looks.add(question, 1, core -> core.control().feedHistory(instrumentId), FeedHistory::answer);
+    }
+
+    private void readRange(Question question) {
         BookRange range = BookRange.decode(question.body());
         looks.add(
                 question,

@@ -40,27 +40,32 @@ public record BookRange(int instrumentId, Side side, long behindPrice, long join
     public record Contents(UnsafeBuffer state, long throughPrice, long joinedAfter, long[] entries) {
         public static final int STATE_BYTES = SnapshotStartEncoder.BLOCK_LENGTH;
 
-        private static final int ENTRIES = STATE_BYTES + 2 * Long.BYTES;
+        private static final int JOINED_AFTER_AT = Long.BYTES;
+
+        /** The state comes after its length, since a later release may append to it. */
+        private static final int STATE_LENGTH = 2 * Long.BYTES;
+
+        private static final int STATE = STATE_LENGTH + Integer.BYTES;
 
         public static Contents decode(DirectBuffer answer, int offset, int length) {
+            int stateBytes = answer.getInt(offset + STATE_LENGTH);
             UnsafeBuffer state = new UnsafeBuffer(new byte[STATE_BYTES]);
-            state.putBytes(0, answer, offset, STATE_BYTES);
-            long[] entries = new long[(length - ENTRIES) / Long.BYTES];
-            Arrays.setAll(entries, index -> answer.getLong(offset + ENTRIES + index * Long.BYTES));
-            return new Contents(
-                    state,
-                    answer.getLong(offset + STATE_BYTES),
-                    answer.getLong(offset + STATE_BYTES + Long.BYTES),
-                    entries);
+            state.putBytes(0, answer, offset + STATE, Math.min(stateBytes, STATE_BYTES));
+            int firstEntry = STATE + stateBytes;
+            long[] entries = new long[(length - firstEntry) / Long.BYTES];
+            Arrays.setAll(entries, index -> answer.getLong(offset + firstEntry + index * Long.BYTES));
+            return new Contents(state, answer.getLong(offset), answer.getLong(offset + JOINED_AFTER_AT), entries);
         }
 
         public DirectBuffer encode() {
-            UnsafeBuffer answer = new UnsafeBuffer(new byte[ENTRIES + entries.length * Long.BYTES]);
-            answer.putBytes(0, state, 0, STATE_BYTES);
-            answer.putLong(STATE_BYTES, throughPrice);
-            answer.putLong(STATE_BYTES + Long.BYTES, joinedAfter);
+            int firstEntry = STATE + STATE_BYTES;
+            UnsafeBuffer answer = new UnsafeBuffer(new byte[firstEntry + entries.length * Long.BYTES]);
+            answer.putLong(0, throughPrice);
+            answer.putLong(JOINED_AFTER_AT, joinedAfter);
+            answer.putInt(STATE_LENGTH, STATE_BYTES);
+            answer.putBytes(STATE, state, 0, STATE_BYTES);
             for (int index = 0; index < entries.length; index++) {
-                answer.putLong(ENTRIES + index * Long.BYTES, entries[index]);
+                answer.putLong(firstEntry + index * Long.BYTES, entries[index]);
             }
             return answer;
         }

@@ -15,8 +15,10 @@ import meridian.protocol.sbe.LoginMadeByEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.TimelineEndedEncoder;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * Warns front ends of a record that may end a session's access, ahead of that record's own output. They then send the session
@@ -54,8 +56,9 @@ public final class AccessWarnings {
             long sequence, long timeNanos, int writerId, DirectBuffer request, int offset, int length) {
         if (changesAccess(request, offset, length) && isOperator(writerId)) {
             warning.sequence(sequence).time(timeNanos).sessionId(request.getInt(offset + SESSION_ID, LITTLE_ENDIAN));
-            output.onOutput(Channel.FEED, Channel.ACCESS_KEY, 0, message, 0, message.capacity());
-            output.onOutput(Channel.CLEARING, Channel.ACCESS_KEY, 0, message, 0, message.capacity());
+            int warningBytes = cutToActiveVersion(warning);
+            output.onOutput(Channel.FEED, Channel.ACCESS_KEY, 0, message, 0, warningBytes);
+            output.onOutput(Channel.CLEARING, Channel.ACCESS_KEY, 0, message, 0, warningBytes);
         }
     }
 
@@ -72,9 +75,14 @@ public final class AccessWarnings {
         if (writerId == 0 && core.control().started()) {
             ended.sequence(sequence).time(timeNanos);
             for (Channel channel : Channel.values()) {
-                output.onOutput(channel, Channel.ACCESS_KEY, 0, ending, 0, ending.capacity());
+                output.onOutput(channel, Channel.ACCESS_KEY, 0, ending, 0, cutToActiveVersion(ended));
             }
         }
+    }
+
+    /** A front end compares the copies of two replicas, which may run different releases. */
+    private int cutToActiveVersion(MessageEncoderFlyweight encoded) {
+        return KnownVersions.ALL.cutTo(core.control().version().active(), encoded);
     }
 
     private static boolean changesAccess(DirectBuffer request, int offset, int length) {

@@ -1,5 +1,6 @@
 package meridian.replica.serve;
 
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -35,7 +36,7 @@ public final class FrontEnds {
 
     private final ReplicaContext replica;
     private final Channel channel;
-    private final Consumer<Question> ownTopics;
+    private final Map<Integer, Consumer<Question>> ownTopics;
     private final Outlets outlets;
     private final PasswordChecks passwords;
     private final GuessLines guesses;
@@ -46,7 +47,8 @@ public final class FrontEnds {
     private Replay.Result spareResult;
 
     /** @param channel the one that replays are read from; null for a role without output */
-    public FrontEnds(ReplicaContext replica, NodeRole role, Channel channel, Consumer<Question> ownTopics) {
+    public FrontEnds(
+            ReplicaContext replica, NodeRole role, Channel channel, Map<Integer, Consumer<Question>> ownTopics) {
         this.replica = replica;
         this.channel = channel;
         this.ownTopics = ownTopics;
@@ -153,7 +155,11 @@ public final class FrontEnds {
                     verdict.encode(verdictBytes, 0);
                     question.answer(verdictBytes, 0, LoginVerdict.BYTES);
                 });
-            default -> ownTopics.accept(question);
+            // A topic of a later release gets no answer here, so the front end puts it to its other replica.
+            default ->
+                ownTopics
+                        .getOrDefault(question.topic(), Question::leaveUnanswered)
+                        .accept(question);
         }
     }
 

@@ -130,17 +130,18 @@ public final class InputRights implements LinkHandler {
 
     /**
      * Numbering counts every login, and the core only those that it can read. One that it cannot would put their epochs out of
-     * step, and nobody could log that session in again.
+     * step, and nobody could log that session in again. A later release may append fields.
      */
     private boolean isOwnLogin(NodeConfig writer, int input) {
-        if (Batch.payloadBytes(copy, input) != Envelope.HEADER_BYTES + ProvenLoginDecoder.BLOCK_LENGTH) {
+        int blockLength = Batch.payloadBytes(copy, input) - Envelope.HEADER_BYTES;
+        if (blockLength < ProvenLoginDecoder.BLOCK_LENGTH) {
             return false;
         }
         header.wrap(copy, input + Batch.INPUT_HEADER_BYTES);
         ProvenLoginDecoder login = loginAt(input);
         return header.schemaId() == ProvenLoginDecoder.SCHEMA_ID
                 && header.templateId() == ProvenLoginDecoder.TEMPLATE_ID
-                && header.blockLength() == ProvenLoginDecoder.BLOCK_LENGTH
+                && header.blockLength() == blockLength
                 && DeskAddress.nodeId(login.gatewayId()) == writer.id()
                 && DeskAddress.inToken(login.token()) == login.gatewayId();
     }

@@ -68,7 +68,7 @@ public final class Numbering {
         leadNanos = Entry.leadNanos(entry);
         block.begin(sequence + 1, digest);
         if (Entry.beginsTimeline(entry)) {
-            beginTimeline(TimelineStart.decode(entry, Entry.HEADER_BYTES));
+            beginTimeline(Entry.version(entry), TimelineStart.decode(entry, Entry.HEADER_BYTES));
         } else {
             applyInputs(entry);
         }
@@ -83,8 +83,8 @@ public final class Numbering {
         return finished;
     }
 
-    private void beginTimeline(TimelineStart start) {
-        DirectBuffer message = start.message(timelines.currentId(), sequence);
+    private void beginTimeline(int version, TimelineStart start) {
+        DirectBuffer message = start.message(version, timelines.currentId(), sequence);
         block.inTimeline(start.timelineId()).add(RecordKind.SERVICE, THE_SEQUENCERS, message, 0, message.capacity());
     }
 
@@ -125,7 +125,7 @@ public final class Numbering {
 
     /** The leader has checked that a proven login names the node that wrote it. Which of its submitters did is lost. */
     private static long holderOf(DirectBuffer login, int offset, int length) {
-        if (length != Envelope.HEADER_BYTES + ProvenLoginDecoder.BLOCK_LENGTH
+        if (length < Envelope.HEADER_BYTES + ProvenLoginDecoder.BLOCK_LENGTH
                 || Envelope.templateId(login, offset) != ProvenLoginDecoder.TEMPLATE_ID) {
             return ANYBODY;
         }

@@ -4,6 +4,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
+import meridian.protocol.version.KnownVersions;
 import meridian.stream.block.Timelines;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -31,16 +32,16 @@ public record TimelineStart(long timelineId, long clusterId, TimelineCause cause
                 TimelineCause.get(in.getByte(offset + 2 * Long.BYTES)));
     }
 
-    /** The payload of the timeline's first record, given where its parent ends. */
-    DirectBuffer message(long parentId, long parentLastSequence) {
+    /** The payload of the timeline's first record, in the entry's cluster version, given where its parent ends. */
+    DirectBuffer message(int version, long parentId, long parentLastSequence) {
         UnsafeBuffer message = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + TimelineStartedEncoder.BLOCK_LENGTH]);
-        new TimelineStartedEncoder()
+        TimelineStartedEncoder started = new TimelineStartedEncoder()
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                 .timelineId(timelineId)
                 .parentId(parentId)
                 .cause(cause(parentId, parentLastSequence))
                 .clusterId(clusterId);
-        return message;
+        return new UnsafeBuffer(message, 0, KnownVersions.ALL.cutTo(version, started));
     }
 
     private TimelineCause cause(long parentId, long parentLastSequence) {

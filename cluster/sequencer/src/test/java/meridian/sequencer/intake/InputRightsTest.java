@@ -11,8 +11,15 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.LinkMessages;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.DeskAddress;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
 import meridian.protocol.links.PresentDecoder;
 import meridian.protocol.links.PresentEncoder;
+import meridian.protocol.links.SubmitEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.ProvenLoginEncoder;
+import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -21,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class InputRightsTest implements LinkHandler {
     private final LinkMessages messages = new LinkMessages();
     private int presentAs;
+    private int passedOn;
 
     @Test
     void aNodeIsPresentOnlyInItsOwnRoles(@TempDir Path directory) {
@@ -29,8 +37,7 @@ class InputRightsTest implements LinkHandler {
                 .nodes(NodeRole.RELAY, 1)
                 .build();
         int relay = cluster.nodes(NodeRole.RELAY).get(0).id();
-        Link link = (Link) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Link.class}, (proxy, peerId, none) -> relay);
+        Link link = linkFrom(relay);
         UnsafeBuffer everyRole = new UnsafeBuffer(new byte[LinkMessages.HEADER_BYTES + PresentEncoder.BLOCK_LENGTH]);
         messages.begin(new PresentEncoder(), everyRole, 0).roles(-1);
 
@@ -41,12 +48,48 @@ class InputRightsTest implements LinkHandler {
         assertThat(presentAs).isEqualTo(1 << NodeRole.RELAY.ordinal());
     }
 
+    @Test
+    void aLoginWithAFieldOfALaterReleaseIsTaken(@TempDir Path directory) {
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.GATEWAY, 1)
+                .nodes(NodeRole.ORDERS, 1)
+                .build();
+        int frontEnd = cluster.nodes(NodeRole.ORDERS).get(0).id();
+        int desk = DeskAddress.of(frontEnd, 0);
+        UnsafeBuffer login =
+                new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH + Long.BYTES]);
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        new ProvenLoginEncoder()
+                .wrapAndApplyHeader(login, 0, header)
+                .gatewayId((short) desk)
+                .token(DeskAddress.token(1, desk, 1));
+        header.blockLength(login.capacity() - Envelope.HEADER_BYTES);
+        Batch batch = new Batch();
+        batch.begin(Batch.anySubmitterOf(frontEnd), 1);
+        batch.add(RecordKind.LOGIN, 7, 0, 0, login, 0, login.capacity());
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[Batch.IN_FRAME + batch.length()]);
+        messages.begin(new SubmitEncoder(), frame, 0);
+        frame.putBytes(Batch.IN_FRAME, batch.bytes(), 0, batch.length());
+
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1")) {
+            new InputRights(node, this).onFrame(linkFrom(frontEnd), frame, 0, frame.capacity());
+        }
+
+        assertThat(passedOn).isEqualTo(SubmitEncoder.TEMPLATE_ID);
+    }
+
+    private static Link linkFrom(int nodeId) {
+        return (Link) Proxy.newProxyInstance(
+                Link.class.getClassLoader(), new Class<?>[] {Link.class}, (proxy, peerId, none) -> nodeId);
+    }
+
     @Override
     public void onOpen(Link link) {}
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-        messages.read(frame, offset, length);
+        passedOn = messages.read(frame, offset, length);
         presentAs = messages.as(new PresentDecoder()).roles();
     }
 

@@ -192,7 +192,7 @@ class NumberingTest {
 
     @Test
     void noNodeCanBeginATimeline() {
-        DirectBuffer forged = new TimelineStart(11, 99, TimelineCause.ColdStart).message(0, 0);
+        DirectBuffer forged = new TimelineStart(11, 99, TimelineCause.ColdStart).message(ClusterVersions.FIRST, 0, 0);
         Batch batch = batch(1, 1, new Input(SERVICE, 0, 0, 0));
         batch.add(SERVICE, 30, 0, 0, forged, 0, forged.capacity());
 

@@ -10,6 +10,7 @@ import meridian.frontend.common.FrontEnd;
 import meridian.frontend.common.SoupConnection;
 import meridian.platform.net.Link;
 import meridian.protocol.sbe.AccountQueryDecoder;
+import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedEncoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.sbe.RefusalReason;
@@ -49,18 +50,25 @@ final class QueryConnection extends SoupConnection implements Asker {
         if (asking) {
             return false;
         }
-        long subjectId = switch (templateId) {
-            case AccountQueryDecoder.TEMPLATE_ID ->
-                decode(new AccountQueryDecoder(), request).accountId();
-            case SessionQueryDecoder.TEMPLATE_ID ->
-                decode(new SessionQueryDecoder(), request).sessionId();
-            case TransferQueryDecoder.TEMPLATE_ID ->
-                decode(new TransferQueryDecoder(), request).reference();
-            case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> 0;
-            default -> throw new MalformedPacketException("this port takes only queries");
-        };
+        if (templateId < AccountQueryDecoder.TEMPLATE_ID || templateId >= QueryAnsweredDecoder.TEMPLATE_ID) {
+            throw new MalformedPacketException("this port takes only queries");
+        }
         // Every query begins with the fields of this one.
         ReferenceQueryDecoder query = decode(new ReferenceQueryDecoder(), request);
+        long subjectId = 0;
+        switch (templateId) {
+            case AccountQueryDecoder.TEMPLATE_ID ->
+                subjectId = decode(new AccountQueryDecoder(), request).accountId();
+            case SessionQueryDecoder.TEMPLATE_ID ->
+                subjectId = decode(new SessionQueryDecoder(), request).sessionId();
+            case TransferQueryDecoder.TEMPLATE_ID ->
+                subjectId = decode(new TransferQueryDecoder(), request).reference();
+            case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> {}
+            default -> {
+                refuse(query.queryId(), RefusalReason.UnknownQuery); // It is of a later release.
+                return true;
+            }
+        }
         waitingSinceNanos = waiting ? waitingSinceNanos : nowNanos;
         boolean behind = replicas.position() < query.minSequence()
                 || (query.minSequence() != ANY_AGE && !frontEnd.isUpToDateAsOf(nowNanos - FrontEnd.MAX_LAG_NANOS));
@@ -74,7 +82,7 @@ final class QueryConnection extends SoupConnection implements Asker {
                     new Query(templateId, query.queryId(), subjectId, isOperator(), claim()).encode(),
                     this);
         } else if (!waiting) {
-            refuseAsBehind(query.queryId());
+            refuse(query.queryId(), RefusalReason.Behind);
         }
         return !waiting;
     }
@@ -105,13 +113,13 @@ final class QueryConnection extends SoupConnection implements Asker {
         }
     }
 
-    private void refuseAsBehind(long queryId) {
+    private void refuse(long queryId, RefusalReason reason) {
         Packets refusal = new Packets(Packets.sizeOf(QueryRefusedEncoder.BLOCK_LENGTH));
         refusal.add(new QueryRefusedEncoder())
                 .sequence(replicas.position())
                 .time(replicas.venueNanos())
                 .queryId(queryId)
-                .reason(RefusalReason.Behind);
+                .reason(reason);
         send(refusal);
     }
 }

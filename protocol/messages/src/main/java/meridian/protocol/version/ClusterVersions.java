@@ -2,6 +2,8 @@ package meridian.protocol.version;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The cluster versions that one binary has. It keeps every earlier one, since history must replay as it happened. */
 public final class ClusterVersions {
@@ -50,6 +52,19 @@ public final class ClusterVersions {
             }
         }
         return WHOLE;
+    }
+
+    /**
+     * For a message that every node must make alike, whichever release it runs. Gives one that has just been encoded the header and the
+     * fields of that version, and returns its length.
+     */
+    public int cutTo(int version, MessageEncoderFlyweight message) {
+        int blockLength = Math.min(message.sbeBlockLength(), blockLength(version, message.sbeTemplateId()));
+        new MessageHeaderEncoder()
+                .wrap(message.buffer(), message.offset() - MessageHeaderEncoder.ENCODED_LENGTH)
+                .blockLength(blockLength)
+                .version(version);
+        return MessageHeaderEncoder.ENCODED_LENGTH + blockLength;
     }
 
     /** @param name of a table, or of a column as {@code table.column} */

@@ -1,5 +1,7 @@
 package meridian.risk.query;
 
+import java.util.Map;
+import java.util.Set;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
 import meridian.core.view.SessionView;
@@ -14,6 +16,7 @@ import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SessionQueryDecoder;
 import meridian.protocol.sbe.TransferQueryDecoder;
+import meridian.protocol.sbe.VenueQueryDecoder;
 import meridian.protocol.soup.Packets;
 import meridian.replica.ReplicaContext;
 import meridian.replica.serve.FrontEnds;
@@ -23,6 +26,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers the queries that front ends pass on. Each answer is read from the core at a single record, whose number it carries. */
 public final class Queries {
+    private static final Set<Integer> OPERATORS_QUERIES =
+            Set.of(SessionQueryDecoder.TEMPLATE_ID, TransferQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID);
+
     private static final int ACCOUNT_MICROS = 2;
     private static final int LISTING_MICROS = 100;
 
@@ -41,7 +47,7 @@ public final class Queries {
         accounts = new PacedLooks(replica);
         listings = new PacedLooks(replica);
         operators = new PacedLooks(replica);
-        frontEnds = new FrontEnds(replica, NodeRole.RISK, null, this::onQuestion);
+        frontEnds = new FrontEnds(replica, NodeRole.RISK, null, Map.of(Query.TOPIC, this::onQuestion));
     }
 
     public int poll(long nowNanos) {
@@ -116,6 +122,8 @@ public final class Queries {
             reports.account(account);
         } else if (query.templateId() == ReferenceQueryDecoder.TEMPLATE_ID) {
             reports.referenceData();
+        } else if (!OPERATORS_QUERIES.contains(query.templateId())) {
+            return RefusalReason.UnknownQuery;
         } else if (!operator) {
             return RefusalReason.NotPermitted;
         } else if (query.templateId() == SessionQueryDecoder.TEMPLATE_ID) {

@@ -3,6 +3,7 @@ package meridian.harness.feeds;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import meridian.delivery.DeliveryStatus;
+import meridian.delivery.ReplicaPair;
 import meridian.frontend.clearing.Clearing;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
@@ -83,6 +84,10 @@ final class ScriptedFrontEnd implements Clock {
                     return null;
                 });
         return new Feeds(feedsPort, unbound, SNAPSHOT_BUDGET_BYTES);
+    }
+
+    ReplicaPair replicas() {
+        return duty.replicas();
     }
 
     void stop() {

@@ -2,6 +2,7 @@ package meridian.frontend.feeds.snapshot;
 
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
+import meridian.protocol.sbe.BookOrderReducedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.SnapshotEndDecoder;
@@ -25,9 +26,13 @@ public final class FeedMessage {
         return this;
     }
 
-    /** Null if it leaves the book as it is. A trade with no order ID is deleveraging, or took an iceberg's hidden part. */
+    /**
+     * Null if it leaves the book as it is. A trade with no order ID is deleveraging, or took an iceberg's hidden part. After a rollback,
+     * the archive may also hold kinds of message that only the later release knows.
+     */
     public BookOrderAddedDecoder change() {
-        return isUpdate() || change.orderId() == 0 ? null : change;
+        boolean ofAnOrder = isAddition() || isTrade() || templateId == BookOrderReducedDecoder.TEMPLATE_ID;
+        return ofAnOrder && change.orderId() != 0 ? change : null;
     }
 
     public boolean isTrade() {
