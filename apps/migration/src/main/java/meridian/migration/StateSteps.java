@@ -22,7 +22,7 @@ final class StateSteps {
         declareFeeds(state);
         addStreamEnds(state);
         state.add("rejectedRecord", "sequence");
-        state.add("riskWatch", "seenNanos", "calledAccounts");
+        state.add("riskWatch", "seenNanos", "calledAccounts", "roundBeganNanos");
     }
 
     /** Format 6 kept only the reference. A kind of 0 says so, and such a reference stays used. */

@@ -21,6 +21,7 @@ class LargestHoldersTest {
     private static final int BOOK = 1;
     private static final int WHALE = 1;
     private static final long BANKRUPTING = 89;
+    private static final long SECOND = 1_000_000_000;
 
     private final Crowd venue = new Crowd(1);
     private final Sender send = venue.send;
@@ -79,11 +80,11 @@ class LargestHoldersTest {
     void aRollCallWaitsForAQuarterOfMaintenance() {
         open(1_000);
         send.index(BOOK, 92);
-        send.liquidate(ROLL_CALL, 0, 0, WHALE);
+        send.callRoll();
         assertThat(core.account(WHALE).liquidationCount()).isZero();
 
         send.index(BOOK, 91);
-        send.liquidate(ROLL_CALL, 0, 0, WHALE, WHALE);
+        send.callRoll();
 
         assertThat(core.account(WHALE).liquidationCount()).isOne();
         assertThat(core.belowMaintenance(WHALE)).isFalse();
@@ -94,11 +95,44 @@ class LargestHoldersTest {
         open(IntStream.range(0, 2_500).map(each -> 1).toArray());
         send.index(BOOK, BANKRUPTING);
 
-        send.liquidate(ROLL_CALL, 0, 0, WHALE, WHALE, WHALE);
+        send.callRoll();
 
         assertThat(holders()).hasSize(1_500);
         send.liquidate(ROLL_CALL, 0, 0);
-        assertThat(holders()).as("after the next, which names nobody").hasSize(500);
+        assertThat(holders()).as("after the next").hasSize(500);
+    }
+
+    @Test
+    void butDoesNothingWhileAnyRiskReplicaIsPrompt() {
+        open(1_000);
+        send.silenceRisk();
+        send.index(BOOK, 91);
+        send.riskAlive(send.nowNanos());
+        send.advance(SECOND);
+
+        send.liquidate(ROLL_CALL, 0, 0);
+        send.tick();
+        assertThat(core.account(WHALE).liquidationCount()).isZero();
+
+        send.advance(1);
+        send.tick();
+        assertThat(core.account(WHALE).liquidationCount()).isOne();
+    }
+
+    @Test
+    void rollCallsLookAtEachAccountFourTimesASecondHoweverManyThereAre() {
+        open(1_000);
+        send.silenceRisk();
+        send.index(BOOK, 92);
+        send.callRoll();
+        long visitsBefore = core.visits();
+
+        for (int call = 0; call < 10_000; call++) {
+            send.advance(SECOND / 10_000);
+            send.liquidate(ROLL_CALL, 0, 0);
+        }
+
+        assertThat(core.visits() - visitsBefore).isEqualTo(4);
     }
 
     /** The whale, at full leverage, and those who are short against it. */

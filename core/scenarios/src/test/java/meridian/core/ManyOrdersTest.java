@@ -186,10 +186,10 @@ class ManyOrdersTest {
         send.index(BOOK, 9_100);
         assertThat(core.openOrders()).isEqualTo(25_000);
 
-        send.liquidate(Liquidations.ROLL_CALL, 0, 0, names);
+        send.callRoll();
         assertThat(core.openOrders()).isEqualTo(15_000);
         restored = Cores.copy(core);
-        send.liquidate(Liquidations.ROLL_CALL, 0, 0, names[24], names[23], TRADER);
+        send.callRoll();
         send.liquidate(Liquidations.ROLL_CALL, 0, 0);
 
         assertThat(core.openOrders()).isZero();
@@ -230,7 +230,7 @@ class ManyOrdersTest {
                 case 0 -> liquidate(BOOK);
                 case 1 -> liquidate(OTHER_BOOK, HEDGE);
                 case 2 -> liquidate(BOOK, Liquidations.LARGEST_HOLDERS);
-                case 3 -> send.liquidate(Liquidations.ROLL_CALL, 0, 0, TRADER);
+                case 3 -> send.callRoll();
                 default -> liquidate(BOOK, HEDGE);
             }
             order(MAKER, random.nextBoolean() ? SPOT : BOOK, Side.Sell, price, 1 + random.nextInt(1_000));

@@ -1,5 +1,7 @@
 package meridian.core.state;
 
+import static meridian.core.store.Invariant.invariant;
+
 import meridian.core.store.Store;
 import meridian.core.store.SummedSlabs;
 
@@ -11,6 +13,17 @@ public final class AccountSet extends SummedSlabs {
 
     public boolean contains(int account) {
         return (getLong(account / Long.SIZE) & 1L << account) != 0;
+    }
+
+    /** The lowest member above this ID. There must be one. */
+    int next(int account) {
+        int word = (account + 1) / Long.SIZE;
+        long members = getLong(word) & (-1L << (account + 1));
+        while (members == 0) {
+            invariant(++word <= Accounts.MAX_ID / Long.SIZE, "a set has the member that is sought");
+            members = getLong(word);
+        }
+        return word * Long.SIZE + Long.numberOfTrailingZeros(members);
     }
 
     public void add(int account) {

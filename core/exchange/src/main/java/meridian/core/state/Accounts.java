@@ -14,14 +14,23 @@ public final class Accounts extends DenseTable {
     /** How many each has open. Few have any, and the row is full. */
     final SummedSlabs icebergs;
 
+    private final AccountSet opened;
+
     Accounts(Store store) {
         super(store, Account.LAYOUT);
         places = new Places(store);
         icebergs = new SummedSlabs(store);
+        opened = new AccountSet(store);
+    }
+
+    /** The lowest ID above this one that has been opened. There must be one. */
+    int next(int id) {
+        return opened.next(id);
     }
 
     @Override
     protected void derive(int id) {
         places.add(id);
+        opened.add(id);
     }
 }

@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import java.util.function.IntConsumer;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -8,13 +9,18 @@ import meridian.core.store.Store;
 /** Whether any risk replica has looked at a recent state, and so can be relied on to liquidate. */
 public final class RiskWatch extends DenseTable {
     private static final long CURRENT_NANOS = 6_000_000_000L;
+    private static final long PROMPT_NANOS = 1_000_000_000;
+    private static final long ROUND_NANOS = 250_000_000;
 
     private static final int ROW = 1;
-    private static final Layout LAYOUT = new Layout("riskWatch", 4);
+    private static final Layout LAYOUT = new Layout("riskWatch", 8);
     /** 0 until a risk replica has spoken. */
     private static final Column SEEN = LAYOUT.number("seenNanos");
 
+    /** The ID that a roll call reached last, or 0 between rounds. */
     private static final Column CALLED = LAYOUT.number("calledAccounts");
+
+    private static final Column ROUND_BEGAN = LAYOUT.number("roundBeganNanos");
 
     private final Venue venue;
 
@@ -40,10 +46,24 @@ public final class RiskWatch extends DenseTable {
         return venue.nowNanos() - get(checkUnlessTrusting(ROW), SEEN) <= CURRENT_NANOS;
     }
 
-    /** Returns the ID after which the core's own roll call goes on, and moves that on by so many, or back to the start. */
-    public int advanceRollCall(int ids, int highestAccount) {
+    /** If not, their proposals may come too late, and the core calls the roll. */
+    public boolean isPrompt() {
+        return venue.nowNanos() - get(checkUnlessTrusting(ROW), SEEN) <= PROMPT_NANOS;
+    }
+
+    /** Names so many accounts, from where the last roll call stopped. A small venue is not gone through again at once. */
+    public void callRoll(Accounts accounts, int most, IntConsumer named) {
         int called = getInt(check(ROW), CALLED);
-        set(ROW, CALLED, called + ids < highestAccount ? called + ids : 0);
-        return called;
+        if (called == 0) {
+            if (venue.nowNanos() - get(ROW, ROUND_BEGAN) < ROUND_NANOS) {
+                return;
+            }
+            set(ROW, ROUND_BEGAN, venue.nowNanos());
+        }
+        for (int left = most; left > 0 && called < accounts.highestRow(); left--) {
+            called = accounts.next(called);
+            named.accept(called);
+        }
+        set(ROW, CALLED, called < accounts.highestRow() ? called : 0);
     }
 }

@@ -1,5 +1,6 @@
 package meridian.core.trading;
 
+import java.util.function.IntConsumer;
 import meridian.core.state.Account;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
@@ -19,7 +20,7 @@ public final class Liquidations {
     public static final int LARGEST_HOLDERS = -1;
     /** How many of those one record takes. Their orders that it cancels count too. */
     public static final int MOST_LARGEST_HOLDERS = 1_000;
-    /** In place of an account, it has the core look for distress among those that are named. */
+    /** In place of an account, it has the core go on with its own search for distress, unless risk is prompt. */
     public static final int ROLL_CALL = -1;
 
     /** In cancelled orders, of which any liquidation may have as many. */
@@ -27,8 +28,8 @@ public final class Liquidations {
     /** What an execution, a liquidation or a turn counts for. */
     private static final int WORK_OF_STEP = 10;
 
-    /** Of a roll call that the core makes by itself. */
-    private static final int IDS_PER_TICK = 20_000;
+    private static final int ACCOUNTS_PER_TICK = 20_000;
+    private static final int ACCOUNTS_PER_ROLL_CALL = 1_000;
 
     /** Or an accomplice could keep an account's orders open for ever, by filling a lot before each record. */
     private static final int RECORDS_PER_CANCEL = 8;
@@ -36,6 +37,7 @@ public final class Liquidations {
     private static final int[] ONLY_LARGEST_HOLDERS = {LARGEST_HOLDERS};
 
     private final int[] names = new int[LiquidateDecoder.counterpartiesLength()];
+    private final IntConsumer queueIfInDistress = this::queueIfInDistress;
     private final State state;
     private final Margin margin;
     private final Cancels cancels;
@@ -77,7 +79,7 @@ public final class Liquidations {
             return; // Nobody can trade, and the books are being emptied.
         }
         if (proposal.accountId() == ROLL_CALL) {
-            onRollCall(proposal);
+            callRoll(ACCOUNTS_PER_ROLL_CALL);
         } else if (account.find(proposal.accountId())
                 && account.liquidationCount() == proposal.liquidationCount()
                 && !margin.isHealthy(account)) {
@@ -88,20 +90,11 @@ public final class Liquidations {
         }
     }
 
-    private void onRollCall(LiquidateDecoder call) {
-        for (int index = 0; index < LiquidateDecoder.counterpartiesLength(); index++) {
-            queueIfInDistress(call.counterparties(index));
+    private void callRoll(int accounts) {
+        if (!state.riskWatch.isPrompt()) {
+            state.riskWatch.callRoll(state.accounts, accounts, queueIfInDistress);
+            giveTurns();
         }
-        giveTurns();
-    }
-
-    /** No risk replica can name an account that it has not seen opened, and there may be none at all. */
-    private void callRollUnasked() {
-        int called = state.riskWatch.advanceRollCall(IDS_PER_TICK, state.accounts.highestRow());
-        for (int id = called + 1; id <= Math.min(called + IDS_PER_TICK, state.accounts.highestRow()); id++) {
-            queueIfInDistress(id);
-        }
-        giveTurns();
     }
 
     /** It waits for a quarter of maintenance, so that a replica that is not behind can come first, with its ranking. */
@@ -192,8 +185,8 @@ public final class Liquidations {
     }
 
     void onTick() {
-        if (!state.riskWatch.isCurrent() && state.storage.diskLevel() != DiskLevel.Full) {
-            callRollUnasked();
+        if (state.storage.diskLevel() != DiskLevel.Full) {
+            callRoll(ACCOUNTS_PER_TICK);
         }
         state.positions.holders.forgetUnused(state.venue.nowNanos());
     }

@@ -160,11 +160,6 @@ public abstract class ExchangeView {
         return account.find(accountId) && !margin.isHealthy(account);
     }
 
-    /** How many orders a liquidation of the account would begin by cancelling: none, unless it has a position. */
-    public final int ordersBeforeLiquidating(int accountId) {
-        return account.find(accountId) && !account.isFlat() ? account.openOrders() : 0;
-    }
-
     /**
      * Adds the IDs of all accounts whose margin may have changed, other than by a price, since this very set was last given to
      * this copy of the core. The first time, that is every account.

@@ -35,8 +35,7 @@ class MarginWatchTest implements Proposer {
     private final Set<Integer> found = new TreeSet<>();
     private final Looks looks = new Looks(this, 0);
     private final Holdings holdings = new Holdings();
-    private final MarginWatch watch =
-            new MarginWatch(looks, holdings, new RollCall(0), distress -> found.add(distress.accountId()), 0);
+    private final MarginWatch watch = new MarginWatch(looks, holdings, distress -> found.add(distress.accountId()), 0);
     private final ScoredHolders scratch = new ScoredHolders();
     private long nowNanos;
 

@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * into the sequence, so whatever stops the one stops the other.
  */
 public final class Heartbeat {
-    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Proposer proposer;
     private final UnsafeBuffer message =

@@ -13,16 +13,10 @@ final class Inspection {
     /** Those that do not fit are left out. */
     final IntArrayList toRead = new IntArrayList();
 
-    /** For each that was checked, how many a liquidation would have to cancel first. */
-    final IntArrayList orders = new IntArrayList();
-
     final List<Distress> distressed = new ArrayList<>();
     final Readings readings = new Readings();
 
     Inspection take(Core core) {
-        for (int index = 0; index < toCheck.size(); index++) {
-            orders.addInt(core.ordersBeforeLiquidating(toCheck.getInt(index)));
-        }
         for (int index = 0; index < toCheck.size(); index++) {
             Distress distress = Distress.of(core, toCheck.getInt(index));
             if (distress != null) {
@@ -38,7 +32,6 @@ final class Inspection {
     void clear() {
         toCheck.clear();
         toRead.clear();
-        orders.clear();
         distressed.clear();
         readings.clear();
     }

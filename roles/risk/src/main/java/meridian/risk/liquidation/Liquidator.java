@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.core.Core;
+import meridian.core.trading.Liquidations;
 import meridian.platform.Admin;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -19,7 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>It reads the core only through looks: in each step one for the {@link MarginWatch}, one for a ranking, and a few accounts. Their
  * answers are certified, which matters because the core cannot check the ranking of counterparties.
  *
- * <p>It goes on while its replica is behind, since in a falling market every replica may be. After a second of that, it adds a {@link RollCall}.
+ * <p>It goes on while its replica is behind, since in a falling market every replica may be. After a second of that, it also asks the core to call the roll.
  */
 public final class Liquidator {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -33,8 +34,10 @@ public final class Liquidator {
     private static final int MOST_UNDER_REVIEW = 4_096;
     /** 96,000 a second, so that 25,000 accounts which one price has put under all have a turn within half a second. */
     private static final int MESSAGES_PER_STEP = 192;
-    /** Every replica pays for each name in a roll call. */
-    private static final int ROLL_CALLS_PER_STEP = 32;
+    /** Each lets the core look at a thousand accounts, and liquidate some hundreds. */
+    private static final long ROLL_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private static final Proposal ROLL_CALL = new Proposal(Liquidations.ROLL_CALL, 0, 0, 0, new int[0]);
     /** About what can be sent before the first result is back. The accounts under review share it. */
     private static final int MESSAGES_PER_ROUND_TRIP = 512;
     /** As many as one position may take anyway, so that decoys cannot slow an account that has many. */
@@ -48,7 +51,6 @@ public final class Liquidator {
     private final Proposer proposer;
     private final Looks looks;
     private final MarginWatch watch;
-    private final RollCall rollCall;
     private final DeleveragingQueues deleveraging;
     private final EmptyBooks emptyBooks;
     private final ReviewQueue urgent = new ReviewQueue();
@@ -64,6 +66,7 @@ public final class Liquidator {
     private final AtomicLong distressedCount = new AtomicLong();
     private long stepAtNanos;
     private long currentAtNanos;
+    private long calledRollNanos;
     private long stepsBehind;
     private int underReview;
     private int messagesLeft;
@@ -78,13 +81,13 @@ public final class Liquidator {
     public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
         looks = new Looks(proposer, nowNanos);
-        rollCall = new RollCall(nowNanos);
         Holdings holdings = new Holdings();
-        watch = new MarginWatch(looks, holdings, rollCall, this::onDistress, nowNanos);
+        watch = new MarginWatch(looks, holdings, this::onDistress, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, new RankingPass(looks, watch));
         emptyBooks = new EmptyBooks(
                 looks, account -> urgent.holds(account) || others.holds(account), this::awaitTurn, nowNanos);
         stepAtNanos = nowNanos;
+        calledRollNanos = nowNanos;
         currentAtNanos = nowNanos;
     }
 
@@ -112,10 +115,9 @@ public final class Liquidator {
     }
 
     private void callRoll(long nowNanos) {
-        rollCall.step(nowNanos);
-        int most = isLongBehind(nowNanos) ? ROLL_CALLS_PER_STEP : 0;
-        for (int sent = 0; sent < most && rollCall.isDue() && proposer.hasRoom(); sent++) {
-            send(rollCall.next(most - sent));
+        if (isLongBehind(nowNanos) && nowNanos - calledRollNanos >= ROLL_CALL_NANOS && proposer.hasRoom()) {
+            calledRollNanos = nowNanos;
+            send(ROLL_CALL);
         }
     }
 

@@ -29,7 +29,6 @@ final class MarginWatch {
 
     private final Looks looks;
     private final Holdings holdings;
-    private final RollCall rollCall;
     private final Consumer<Distress> onDistress;
     private final Survey survey = new Survey();
     private final Deque<Inspection> spareInspections = new ArrayDeque<>();
@@ -46,10 +45,9 @@ final class MarginWatch {
     private boolean surveying;
     private boolean busy;
 
-    MarginWatch(Looks looks, Holdings holdings, RollCall rollCall, Consumer<Distress> onDistress, long nowNanos) {
+    MarginWatch(Looks looks, Holdings holdings, Consumer<Distress> onDistress, long nowNanos) {
         this.looks = looks;
         this.holdings = holdings;
-        this.rollCall = rollCall;
         this.onDistress = onDistress;
         passAtNanos = nowNanos - PASS_NANOS;
         surveyAtNanos = nowNanos - PASS_NANOS;
@@ -92,7 +90,6 @@ final class MarginWatch {
     private void onSurvey(long sinceLastNanos) {
         surveying = false;
         busy = survey.records >= sinceLastNanos / NANOS_PER_RECORD_WHEN_BUSY;
-        rollCall.add(survey.opened);
         unguarded.or(survey.touched);
         if (unguarded.length() > passesBeforeReading.length) {
             passesBeforeReading = Arrays.copyOf(passesBeforeReading, 2 * Integer.highestOneBit(unguarded.length()));
@@ -138,9 +135,6 @@ final class MarginWatch {
     }
 
     private void onInspection(Inspection taken) {
-        for (int index = 0; index < taken.toCheck.size(); index++) {
-            rollCall.weigh(taken.toCheck.getInt(index), taken.orders.getInt(index));
-        }
         taken.distressed.forEach(onDistress);
         onReadings(taken.readings);
         taken.clear();

@@ -2,18 +2,15 @@ package meridian.risk.liquidation;
 
 import java.util.BitSet;
 import meridian.core.Core;
-import org.agrona.collections.IntArrayList;
 
-/** A look at what is new: prices, accounts that have changed and accounts that have opened. It reads no account. Only one may be on its way. */
+/** A look at what is new: prices, and accounts that have changed. It reads no account. Only one may be on its way. */
 final class Survey {
     final long[] marks = new long[Core.MAX_INSTRUMENT_ID + 1];
     final long[] fundingIndexes = new long[Core.MAX_INSTRUMENT_ID + 1];
     final BitSet touched = new BitSet();
-    final IntArrayList opened = new IntArrayList();
     long records;
 
     private long sequence;
-    private int knownAccounts;
 
     Survey take(Core core) {
         for (int id = 1; id < marks.length; id++) {
@@ -22,10 +19,6 @@ final class Survey {
         }
         touched.clear();
         core.addTouchedAccountsTo(touched);
-        opened.clear();
-        while (knownAccounts < core.accounts()) {
-            opened.addInt(core.accountAt(++knownAccounts));
-        }
         records = core.sequence() - sequence;
         sequence = core.sequence();
         return this;

@@ -196,7 +196,7 @@ final class Nodes {
         if (dice.hostile && ++proposals % 6 == 0) {
             proposal.counterparties(proposals % LiquidateEncoder.counterpartiesLength(), -1);
         } else if (proposals % 12 == 1) {
-            proposal.accountId(-1).counterparties(proposals % LiquidateEncoder.counterpartiesLength(), owner.accountId);
+            proposal.accountId(-1);
         }
         service(proposal);
     }

@@ -33,6 +33,7 @@ final class Liquidation {
     private final Settlement settlement;
     private final Set<Account> queue = new LinkedHashSet<>();
     private int lastCalledId;
+    private long roundBeganNanos;
 
     Liquidation(Venue venue, Outputs outputs, Cancelling cancelling, Matching matching, Settlement settlement) {
         this.venue = venue;
@@ -51,7 +52,7 @@ final class Liquidation {
                 .toList();
         Account account = venue.accounts.get(proposal.accountId());
         if (proposal.accountId() == -1) {
-            callRoll(names);
+            callRoll(1_000);
         } else if (account != null
                 && proposal.liquidationCount() == account.liquidations % COUNT_MODULUS
                 && !account.isHealthy()) {
@@ -72,25 +73,36 @@ final class Liquidation {
     }
 
     void onTick() {
-        if (venue.riskIsCurrent() || venue.disks.areFull()) {
-            return;
+        if (!venue.disks.areFull()) {
+            long executions = venue.lastExecutionId;
+            callRoll(20_000);
+            venue.countIf(venue.lastExecutionId > executions, Case.EXECUTION_WITHOUT_RISK_REPLICA);
         }
-        int first = lastCalledId + 1;
-        int last = lastCalledId + 20_000;
-        lastCalledId = last >= venue.highestAccountId ? 0 : last;
-        long executions = venue.lastExecutionId;
-        callRoll(venue.everyAccount.stream()
-                .map(account -> account.id)
-                .filter(id -> id >= first && id <= last)
-                .sorted()
-                .toList());
-        venue.countIf(venue.lastExecutionId > executions, Case.EXECUTION_WITHOUT_RISK_REPLICA);
     }
 
-    private void callRoll(List<Integer> names) {
-        for (int name : names) {
-            Account account = venue.accounts.get(name);
-            if (account != null && account.equity() < account.maintenance() / 4) {
+    private List<Account> nextInRound(int most) {
+        if (lastCalledId == 0 && venue.nowNanos - roundBeganNanos < Numbers.SECOND / 4) {
+            return List.of();
+        }
+        roundBeganNanos = lastCalledId == 0 ? venue.nowNanos : roundBeganNanos;
+        List<Account> named = IntStream.iterate(
+                        venue.accountIds.nextSetBit(lastCalledId + 1),
+                        id -> id > 0,
+                        id -> venue.accountIds.nextSetBit(id + 1))
+                .limit(most)
+                .mapToObj(venue.accounts::get)
+                .toList();
+        int last = named.isEmpty() ? 0 : named.get(named.size() - 1).id;
+        lastCalledId = last == venue.highestAccountId ? 0 : last;
+        return named;
+    }
+
+    private void callRoll(int mostNames) {
+        if (venue.nowNanos - venue.riskSeenNanos <= Numbers.SECOND) {
+            return;
+        }
+        for (Account account : nextInRound(mostNames)) {
+            if (account.equity() < account.maintenance() / 4) {
                 queue.add(account);
             }
         }

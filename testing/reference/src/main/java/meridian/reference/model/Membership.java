@@ -68,6 +68,7 @@ final class Membership {
         Account account = new Account(id, firmId, request.maxOpenOrders(), request.maxIcebergs(), venue);
         venue.accounts.put(id, account);
         venue.everyAccount.add(account);
+        venue.accountIds.set(id);
         venue.highestAccountId = Math.max(venue.highestAccountId, id);
     }
 

@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,8 @@ final class Venue {
     final ById<Account> accounts = new ById<>();
     /** The same accounts, for visiting them without the gaps between their IDs. */
     final List<Account> everyAccount = new ArrayList<>();
+
+    final BitSet accountIds = new BitSet();
 
     final ById<Session> sessions = new ById<>();
     final Set<Integer> witnesses = new HashSet<>();
