@@ -6,6 +6,7 @@ import meridian.delivery.Question;
 import meridian.delivery.topics.BookRange;
 import meridian.delivery.topics.FeedHistory;
 import meridian.delivery.topics.FeedNumbers;
+import meridian.delivery.topics.Query;
 import meridian.marketdata.display.Display;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -13,14 +14,17 @@ import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.serve.FrontEnds;
 import meridian.replica.serve.PacedLooks;
+import meridian.replica.serve.Queries;
 import org.agrona.DirectBuffer;
 
-/** Sends every instrument's certified feed to the front ends, and reads books for them. */
+/** Sends every instrument's certified feed to the front ends, and reads books for them. It answers queries too, for when no risk replica does. */
 final class Publisher implements Role {
     private static final int FEED_NUMBERS_MICROS = 20;
 
     private final FrontEnds frontEnds;
     private final PacedLooks looks;
+    private final PacedLooks operators;
+    private final Queries queries;
     private final Display display;
 
     Publisher(ReplicaContext replica) {
@@ -36,7 +40,12 @@ final class Publisher implements Role {
                         FeedNumbers.TOPIC,
                         this::readNumbers,
                         FeedHistory.TOPIC,
-                        this::readHistory));
+                        this::readHistory,
+                        Query.TOPIC,
+                        this::answer));
+        operators = new PacedLooks(replica);
+        // This may be a witness, so traders' queries share the time that their reading of books has.
+        queries = new Queries(frontEnds, looks, looks, operators);
     }
 
     @Override
@@ -47,12 +56,15 @@ final class Publisher implements Role {
 
     @Override
     public int poll(long nowNanos) {
-        return frontEnds.outlets().poll(nowNanos) + looks.poll(nowNanos) + display.poll(nowNanos);
+        return frontEnds.outlets().poll(nowNanos)
+                + looks.poll(nowNanos)
+                + operators.poll(nowNanos)
+                + display.poll(nowNanos);
     }
 
     @Override
     public long idleNanos() {
-        return looks.idleNanos(Role.super.idleNanos());
+        return looks.idleNanos(operators.idleNanos(Role.super.idleNanos()));
     }
 
     @Override
@@ -76,6 +88,10 @@ final class Publisher implements Role {
                 BookReader.expectedMicros(range),
                 core -> BookReader.read(core, range),
                 BookRange.Contents::encode);
+    }
+
+    private void answer(Question question) {
+        queries.onQuestion(question);
     }
 
     private static long[] feedNumbers(Core core) {

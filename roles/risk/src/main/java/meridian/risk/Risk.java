@@ -8,7 +8,6 @@ import meridian.replica.RoleFactory;
 import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
 import meridian.risk.liquidation.Proposer;
-import meridian.risk.query.Queries;
 
 /** The risk role: answers queries and proposes liquidations, both from the core's state. See docs/queries.md. */
 public final class Risk implements RoleFactory {
@@ -21,10 +20,10 @@ public final class Risk implements RoleFactory {
     public Role open(ReplicaContext replica) {
         Heartbeat heartbeat =
                 new Heartbeat(Proposer.of(replica), replica.node().clock().nanoTime());
-        return new RiskRole(new Queries(replica), new Liquidator(replica), heartbeat, new VenueWatch(replica));
+        return new RiskRole(new QueryPort(replica), new Liquidator(replica), heartbeat, new VenueWatch(replica));
     }
 
-    private record RiskRole(Queries queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch)
+    private record RiskRole(QueryPort queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch)
             implements Role {
         @Override
         public int poll(long nowNanos) {

@@ -1,6 +1,8 @@
 package meridian.operator.venue;
 
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -8,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import meridian.client.OperatorClient;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
@@ -71,13 +74,20 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
         return newest.get();
     }
 
+    /** Market data's ports take queries too, so no command depends on the risk replicas. */
     public <T> T query(Function<QueryClient, T> question) {
-        if (cluster.addresses(NodeRole.RISK).isEmpty()) {
+        return queryAs(sessionId, password(), question);
+    }
+
+    private <T> T queryAs(int askerId, String askersPassword, Function<QueryClient, T> question) {
+        List<InetSocketAddress> ports = Stream.of(NodeRole.RISK, NodeRole.MARKETDATA)
+                .flatMap(role -> cluster.addresses(role).stream())
+                .toList();
+        if (ports.isEmpty()) {
             throw new OperatorException("the cluster file has no front end for queries");
         }
         try (Network network = newNetwork();
-                QueryClient client = new QueryClient(
-                        network, Clock.SYSTEM, cluster.addresses(NodeRole.RISK), sessionId, password())) {
+                QueryClient client = new QueryClient(network, Clock.SYSTEM, ports, askerId, askersPassword)) {
             return question.apply(client);
         }
     }
@@ -101,11 +111,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
             OperatorClient.connect(config.over(this::newNetwork), PATIENCE).close();
             return;
         }
-        try (Network network = newNetwork();
-                QueryClient client = new QueryClient(
-                        network, Clock.SYSTEM, cluster.addresses(NodeRole.RISK), triedSessionId, triedPassword)) {
-            client.reference();
-        }
+        queryAs(triedSessionId, triedPassword, QueryClient::reference);
     }
 
     /** The book as market data shows it now. */

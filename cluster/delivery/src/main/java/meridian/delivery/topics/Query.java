@@ -1,7 +1,6 @@
 package meridian.delivery.topics;
 
 import meridian.delivery.LoginClaim;
-import meridian.delivery.Question;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -13,7 +12,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param ofOperator the front end's word, which decides only where the query waits
  */
 public record Query(int templateId, long queryId, long subjectId, boolean ofOperator, LoginClaim claim) {
-    public static final int TOPIC = Question.FIRST_OWN_TOPIC;
+    /** Market data replicas take it too, so it follows their own. */
+    public static final int TOPIC = FeedHistory.TOPIC + 1;
 
     private static final int OF_OPERATOR = 4;
     private static final int QUERY_ID = 8;

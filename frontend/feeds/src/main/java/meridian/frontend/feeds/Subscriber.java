@@ -3,6 +3,7 @@ package meridian.frontend.feeds;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.Queue;
+import meridian.frontend.common.ClientQueries;
 import meridian.frontend.common.SoupConnection;
 import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.frontend.feeds.snapshot.Snapshots;
@@ -27,6 +28,7 @@ final class Subscriber extends SoupConnection {
     private static final int TURNS_PER_CYCLE = 512;
 
     private final Feeds feeds;
+    private final ClientQueries queries;
     private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
     private final Queue<Subscription> withNews = new ArrayDeque<>(1);
 
@@ -39,18 +41,19 @@ final class Subscriber extends SoupConnection {
     Subscriber(Feeds feeds, Link link) {
         super(feeds, link);
         this.feeds = feeds;
+        queries = new ClientQueries(this, feeds);
     }
 
     @Override
     protected boolean onRequest(int templateId, DirectBuffer request, long nowNanos) throws MalformedPacketException {
-        if (newest != null && newest.isInSnapshot()) {
+        if ((newest != null && newest.isInSnapshot()) || queries.awaitsAnswer()) {
             return false;
         }
         boolean served = switch (templateId) {
             case SubscribeDecoder.TEMPLATE_ID ->
                 subscribe(decode(new SubscribeDecoder(), request, SubscribeDecoder.timelineEncodingOffset()));
             case UnsubscribeDecoder.TEMPLATE_ID -> unsubscribe(decode(new UnsubscribeDecoder(), request));
-            default -> throw new MalformedPacketException("market data takes only Subscribe and Unsubscribe");
+            default -> queries.ask(templateId, request, nowNanos);
         };
         awaitsListing &= !served;
         return served;

@@ -1,4 +1,4 @@
-package meridian.risk.query;
+package meridian.replica.serve;
 
 import meridian.core.Core;
 import meridian.core.state.Transfers;

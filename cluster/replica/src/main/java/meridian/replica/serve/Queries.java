@@ -1,13 +1,11 @@
-package meridian.risk.query;
+package meridian.replica.serve;
 
-import java.util.Map;
 import java.util.Set;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
 import meridian.core.view.SessionView;
 import meridian.delivery.Question;
 import meridian.delivery.topics.Query;
-import meridian.platform.NodeRole;
 import meridian.protocol.sbe.AccountQueryDecoder;
 import meridian.protocol.sbe.QueryAnsweredEncoder;
 import meridian.protocol.sbe.QueryRefusedEncoder;
@@ -18,9 +16,6 @@ import meridian.protocol.sbe.SessionQueryDecoder;
 import meridian.protocol.sbe.TransferQueryDecoder;
 import meridian.protocol.sbe.VenueQueryDecoder;
 import meridian.protocol.soup.Packets;
-import meridian.replica.ReplicaContext;
-import meridian.replica.serve.FrontEnds;
-import meridian.replica.serve.PacedLooks;
 import meridian.replica.serve.PasswordChecks.Result;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -35,37 +30,23 @@ public final class Queries {
     private record Found(SessionView session, Packets answer) {}
 
     private final FrontEnds frontEnds;
-
-    // Apart, because a listing costs as much as fifty accounts, and anybody may ask for one.
     private final PacedLooks accounts;
     private final PacedLooks listings;
-
-    /** Commands ask for reference data first, and traders must not be able to hold up a halt. */
     private final PacedLooks operators;
 
-    public Queries(ReplicaContext replica) {
-        accounts = new PacedLooks(replica);
-        listings = new PacedLooks(replica);
-        operators = new PacedLooks(replica);
-        frontEnds = new FrontEnds(replica, NodeRole.RISK, null, Map.of(Query.TOPIC, this::onQuestion));
+    /**
+     * The role polls the lines of looks. A listing costs as much as fifty accounts, and anybody may ask for one.
+     *
+     * @param operators a line of their own, since commands ask for reference data first, and traders must not be able to hold up a halt
+     */
+    public Queries(FrontEnds frontEnds, PacedLooks accounts, PacedLooks listings, PacedLooks operators) {
+        this.frontEnds = frontEnds;
+        this.accounts = accounts;
+        this.listings = listings;
+        this.operators = operators;
     }
 
-    public int poll(long nowNanos) {
-        return frontEnds.outlets().poll(nowNanos)
-                + accounts.poll(nowNanos)
-                + listings.poll(nowNanos)
-                + operators.poll(nowNanos);
-    }
-
-    public long idleNanos(long otherwise) {
-        return accounts.idleNanos(listings.idleNanos(operators.idleNanos(otherwise)));
-    }
-
-    public void close() {
-        frontEnds.outlets().close();
-    }
-
-    private void onQuestion(Question question) {
+    public void onQuestion(Question question) {
         Query query = Query.decode(question.body());
         boolean ofAccount = query.templateId() == AccountQueryDecoder.TEMPLATE_ID;
         PacedLooks looks = query.ofOperator() ? operators : ofAccount ? accounts : listings;

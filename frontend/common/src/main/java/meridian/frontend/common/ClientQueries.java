@@ -1,0 +1,109 @@
+package meridian.frontend.common;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.delivery.Asker;
+import meridian.delivery.ReplicaPair;
+import meridian.delivery.topics.Query;
+import meridian.protocol.sbe.AccountQueryDecoder;
+import meridian.protocol.sbe.QueryAnsweredDecoder;
+import meridian.protocol.sbe.QueryRefusedEncoder;
+import meridian.protocol.sbe.ReferenceQueryDecoder;
+import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.SessionQueryDecoder;
+import meridian.protocol.sbe.TransferQueryDecoder;
+import meridian.protocol.sbe.VenueQueryDecoder;
+import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.Packets;
+import org.agrona.DirectBuffer;
+
+/** One client's queries. It has one at a time with the replicas, so clients take turns there. */
+public final class ClientQueries implements Asker {
+    /** While no replica is heard from in this time, another front end may do better. Otherwise they would all wait for the same ones. */
+    private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long ANY_AGE = -1;
+
+    private final SoupConnection client;
+    private final FrontEnd frontEnd;
+    private final ReplicaPair replicas;
+    private boolean waiting;
+    private long waitingSinceNanos;
+    private boolean asking;
+
+    public ClientQueries(SoupConnection client, FrontEnd frontEnd) {
+        this.client = client;
+        this.frontEnd = frontEnd;
+        replicas = frontEnd.replicas();
+    }
+
+    /** No request may be served meanwhile. */
+    public boolean awaitsAnswer() {
+        return asking;
+    }
+
+    /** Returns false to be given the same request again later. */
+    public boolean ask(int templateId, DirectBuffer request, long nowNanos) throws MalformedPacketException {
+        if (templateId < AccountQueryDecoder.TEMPLATE_ID || templateId >= QueryAnsweredDecoder.TEMPLATE_ID) {
+            throw new MalformedPacketException("this port does not take such a request");
+        }
+        // Every query begins with the fields of this one.
+        ReferenceQueryDecoder query = client.decode(new ReferenceQueryDecoder(), request);
+        long subjectId = 0;
+        switch (templateId) {
+            case AccountQueryDecoder.TEMPLATE_ID ->
+                subjectId = client.decode(new AccountQueryDecoder(), request).accountId();
+            case SessionQueryDecoder.TEMPLATE_ID ->
+                subjectId = client.decode(new SessionQueryDecoder(), request).sessionId();
+            case TransferQueryDecoder.TEMPLATE_ID ->
+                subjectId = client.decode(new TransferQueryDecoder(), request).reference();
+            case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> {}
+            default -> {
+                refuse(query.queryId(), RefusalReason.UnknownQuery); // It is of a later release.
+                return true;
+            }
+        }
+        waitingSinceNanos = waiting ? waitingSinceNanos : nowNanos;
+        boolean behind = replicas.position() < query.minSequence()
+                || (query.minSequence() != ANY_AGE && !frontEnd.isUpToDateAsOf(nowNanos - FrontEnd.MAX_LAG_NANOS));
+        boolean inTouch = replicas.roundTripNanos(nowNanos) < SHORT_WAIT_NANOS;
+        waiting = behind && nowNanos - waitingSinceNanos < (inTouch ? FrontEnd.MAX_LAG_NANOS : SHORT_WAIT_NANOS);
+        if (!behind) {
+            asking = true;
+            replicas.ask(
+                    Query.TOPIC,
+                    new Query(templateId, query.queryId(), subjectId, client.isOperator(), client.claim()).encode(),
+                    this);
+        } else if (!waiting) {
+            refuse(query.queryId(), RefusalReason.Behind);
+        }
+        return !waiting;
+    }
+
+    @Override
+    public boolean isWanted() {
+        return client.isOpen();
+    }
+
+    /** The replica has checked the login at the answer's own record, so this need not wait for {@code serve}. */
+    @Override
+    public void onAnswer(DirectBuffer packets, int offset, int length) {
+        asking = false;
+        if (length == 0) {
+            client.onAccessLost();
+        } else {
+            client.sendPackets(packets, offset, length);
+            client.serveSoon();
+        }
+    }
+
+    private void refuse(long queryId, RefusalReason reason) {
+        Packets refusal = new Packets(Packets.sizeOf(QueryRefusedEncoder.BLOCK_LENGTH));
+        refusal.add(new QueryRefusedEncoder())
+                .sequence(replicas.position())
+                .time(replicas.venueNanos())
+                .queryId(queryId)
+                .reason(reason);
+        client.send(refusal);
+    }
+}
