@@ -37,6 +37,9 @@ public final class Liquidator {
     /** Each lets the core look at a thousand accounts, and liquidate some hundreds. */
     private static final long ROLL_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+    /** On a small venue, one for each account in this time is enough. More could only fill a link that is slow already. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final Proposal ROLL_CALL = new Proposal(Liquidations.ROLL_CALL, 0, 0, 0, new int[0]);
     /** About what can be sent before the first result is back. The accounts under review share it. */
     private static final int MESSAGES_PER_ROUND_TRIP = 512;
@@ -115,7 +118,8 @@ public final class Liquidator {
     }
 
     private void callRoll(long nowNanos) {
-        if (isLongBehind(nowNanos) && nowNanos - calledRollNanos >= ROLL_CALL_NANOS && proposer.hasRoom()) {
+        long intervalNanos = Math.max(ROLL_CALL_NANOS, TURN_NANOS / Math.max(1, watch.accounts()));
+        if (isLongBehind(nowNanos) && nowNanos - calledRollNanos >= intervalNanos && proposer.hasRoom()) {
             calledRollNanos = nowNanos;
             send(ROLL_CALL);
         }

@@ -44,6 +44,7 @@ final class MarginWatch {
     private long surveyAtNanos;
     private boolean surveying;
     private boolean busy;
+    private int accounts;
 
     MarginWatch(Looks looks, Holdings holdings, Consumer<Distress> onDistress, long nowNanos) {
         this.looks = looks;
@@ -70,6 +71,10 @@ final class MarginWatch {
         return hasAccountsDue() ? 0 : surveyAtNanos + (busy ? SURVEY_NANOS : PASS_NANOS) - nowNanos;
     }
 
+    int accounts() {
+        return accounts;
+    }
+
     /** Adds the accounts that {@link Holdings} may not have as they now are. */
     void addUnguardedTo(BitSet accounts) {
         accounts.or(unguarded);
@@ -89,6 +94,7 @@ final class MarginWatch {
 
     private void onSurvey(long sinceLastNanos) {
         surveying = false;
+        accounts = survey.accounts;
         busy = survey.records >= sinceLastNanos / NANOS_PER_RECORD_WHEN_BUSY;
         unguarded.or(survey.touched);
         if (unguarded.length() > passesBeforeReading.length) {

@@ -9,6 +9,7 @@ final class Survey {
     final long[] fundingIndexes = new long[Core.MAX_INSTRUMENT_ID + 1];
     final BitSet touched = new BitSet();
     long records;
+    int accounts;
 
     private long sequence;
 
@@ -19,6 +20,7 @@ final class Survey {
         }
         touched.clear();
         core.addTouchedAccountsTo(touched);
+        accounts = core.accounts();
         records = core.sequence() - sequence;
         sequence = core.sequence();
         return this;
