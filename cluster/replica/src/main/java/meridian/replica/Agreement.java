@@ -20,7 +20,7 @@ final class Agreement {
     private static final long WAKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** No order waits for what goes through the relays, so they are told, and their memory is read, at this pace. */
-    static final long RELAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long RELAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Node node;
     private final StreamTail relays;
@@ -127,9 +127,10 @@ final class Agreement {
         return isWitness() ? certifier.anyWitnessIsAhead() : certifier.witnessesAreAhead();
     }
 
-    /** Whether the relays have yet to be told something, or to bring something. */
-    boolean awaitsRelays() {
-        return certifier.certified() < follower.applied() || (attester != null && attester.holdsNews());
+    /** Short while the relays have yet to be told something, or to bring something. */
+    long idleNanos() {
+        boolean awaitsRelays = certifier.certified() < follower.applied() || (attester != null && attester.holdsNews());
+        return awaitsRelays ? RELAYED_NANOS : Long.MAX_VALUE;
     }
 
     boolean isStalled(long nowNanos) {

@@ -2,33 +2,31 @@ package meridian.replica;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Executor;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.output.OutputRing;
 import org.agrona.DirectBuffer;
 
-/** Where each message is published: in the ring of each role that wants its channel, and in the archive's batch. */
+/** Where each message is published: in the ring of each role that wants its channel, and in the archive's batch. For the replica's thread. */
 public final class CoreOutput implements OutputHandler {
     private static final int CYCLES_PER_RING = 8;
 
-    final Executor secondThread;
-
+    private final boolean archived;
     private final int bytesPerCycle;
     private OutputRing[] rings;
     private OutputRing[][] ringsByChannel;
     private ArchiveWriter archive; // Snapshotters only.
 
-    CoreOutput(int ringBytes, Executor secondThread) {
-        this.secondThread = secondThread;
+    CoreOutput(int ringBytes, boolean archived) {
+        this.archived = archived;
         // A message takes up to a third more room in a ring than in a transcript.
         bytesPerCycle = Integer.highestOneBit(ringBytes) / CYCLES_PER_RING / 4 * 3;
-        connect(List.of(), null);
+        disconnect();
     }
 
     public static CoreOutput toNobody() {
-        return new CoreOutput(0, Runnable::run);
+        return new CoreOutput(0, false);
     }
 
     /** Each core has rings and a writer of its own. */
@@ -42,6 +40,10 @@ public final class CoreOutput implements OutputHandler {
         archive = newArchive;
     }
 
+    void disconnect() {
+        connect(List.of(), null);
+    }
+
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         toRoles(channel, key, number, message, offset, length);
@@ -51,7 +53,6 @@ public final class CoreOutput implements OutputHandler {
     }
 
     void toRoles(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-
         for (OutputRing ring : ringsByChannel[channel.ordinal()]) {
             ring.onOutput(channel, key, number, message, offset, length);
         }
@@ -59,19 +60,17 @@ public final class CoreOutput implements OutputHandler {
 
     /**
      * Output is certified only between cycles, ours and the witnesses', so neither may make nearly a ringful in one. That is
-     * why output counts whether or not a role here wants it.
+     * why output counts whether or not a role here wants it. Any thread may ask.
      */
     boolean hasEnoughForOneCycle(long transcribedBytes) {
         return transcribedBytes > bytesPerCycle;
     }
 
-    /** For between cycles. Beyond this much transcript, each record must be published at once. */
-    long bytesThatCanWait() {
-        return archive == null ? Long.MAX_VALUE : archive.bytesBeforeCut();
+    boolean isArchived() {
+        return archived;
     }
 
-    void endCycle() {
-
+    void endBatch() {
         for (OutputRing ring : rings) {
             ring.publish();
         }

@@ -2,16 +2,14 @@ package meridian.replica;
 
 import java.util.HashSet;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
 import meridian.core.UnknownVersionException;
-import meridian.platform.Miniature;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
-import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.host.Standing;
@@ -26,20 +24,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One life of a replica's core, from the snapshot it started at until it is given up. It is for the core's thread, apart from
- * the methods at the end.
+ * One life of a replica's core, from the snapshot it started at until it is given up. It decides records, and hands them over
+ * to {@link Publishing}. It is for the core's thread, apart from the methods at the end.
  */
-final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
+final class Follower implements RecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
-    private static final int RECORDS_PER_STEP = 256;
-    private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
+    private static final long SUMMARY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final Core core;
     private final Stamp start;
     private final int nodeId;
     private final StreamTail tail;
-    private final ChainHistory chains;
+    private final HandOver<Batch> batches = new HandOver<>(Batch::new);
     private final CoreOutput output;
     private final Publishing publishing;
     private final Standing standing;
@@ -55,13 +52,19 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     private boolean mayCutShort;
     private boolean cutShort;
     private long requests;
-    private long bytesBeforeCycle;
-    private long bytesThatCanWait;
-    private int markerProposer;
+    private Batch batch;
+    /** The last whole record. A core that has thrown may name the next, and may be too damaged to be asked. */
+    private long decided;
 
-    private volatile CoreSummary summary;
+    private long decidedNanos;
+    private long runningSeconds;
+    private long bytesHandedOver;
+    private int markerProposer;
+    private CoreSummary summary;
+    private long summarisedNanos;
+
     private volatile Echo.Announcement announcement;
-    private volatile boolean lentOut;
+    private volatile boolean stopped;
     private volatile boolean loanAsked;
 
     /** @param savesMarkerOf whether to stop at a snapshot marker that a given node put into the sequence */
@@ -92,16 +95,17 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         this.savesMarkerOf = savesMarkerOf;
 
         foresight = new Foresight(core, this);
-        chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
-        publishing = new Publishing(core, chains::add, output.secondThread);
-        accessWarnings = new AccessWarnings(core, (channel, key, number, message, offset, length) -> {
-            publishing.finish();
-            output.toRoles(channel, key, number, message, offset, length);
-        });
-        standing = new Standing(core.sequence(), core.timeNanos());
-        standing.setTimelines(core.control().timelines());
-        certifier = new Certifier(chains, core.control().witnesses());
         summary = CoreSummary.of(core, nodeId, 0, 0, core.control().rulesInUse());
+        publishing = new Publishing(core, start, summary, batches, output);
+        accessWarnings = new AccessWarnings(
+                core,
+                (channel, key, number, message, offset, length) -> batch.addWarning(channel, message, offset, length));
+        standing = publishing.standing();
+        standing.setTimelines(core.control().timelines());
+        certifier = new Certifier(publishing.chains(), core.control().witnesses());
+        bytesHandedOver = core.transcribedBytes();
+        decided = core.sequence();
+        decidedNanos = core.timeNanos();
     }
 
     void begin() {
@@ -109,58 +113,64 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         tail.insistOn(start.digest());
     }
 
-    /** For the record that was applied last, even while the next is being applied. Another thread may ask while it {@link #isLentOut}. */
-    @Override
-    public Stamp stampAt(long sequence) {
-        return sequence == start.sequence()
-                ? start
-                : new Stamp(sequence, tail.digestAt(sequence), tail.timelineAt(sequence));
-    }
-
-    @Override
-    public long runningSeconds() {
-        return core.control().storage().runningSeconds();
-    }
-
-    /** A cycle goes on for several steps, unless something else waits for the core's thread. */
-    int apply(BooleanSupplier othersWait) {
-        if (!gate.admits(core.sequence() + 1)) {
-            return 0;
+    /** Decides one batch, if there is a slot for it. Returns whether it has handed anything over. */
+    boolean decide(long nowNanos) {
+        batch = batches.toFill();
+        if (batch == null) {
+            return false;
         }
-        mayCutShort = !foresight.wanted();
-        bytesBeforeCycle = core.transcribedBytes();
-        bytesThatCanWait = output.bytesThatCanWait();
-        int records = 0;
+        long before = core.sequence();
         try {
-            int polled;
-            do {
-                polled = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_STEP);
-                readAhead.flush();
-                records += polled;
-            } while (polled == RECORDS_PER_STEP
-                    && records < Publishing.RECORDS_PER_CYCLE
-                    && !cutShort
-                    && !othersWait.getAsBoolean());
+            decideRecords();
         } catch (UnknownVersionException | DamagedStateException e) {
-            publish(); // For the search for the first wrong number.
+            handOver(false); // For the search for the first wrong number.
             throw e;
         }
-        if (records > 0) {
-            publish();
+        boolean stops = atMarker || loanAsked;
+        boolean summaryDue = summary.sequence() != core.sequence()
+                && (stops || Math.abs(nowNanos - summarisedNanos) >= SUMMARY_NANOS);
+        if (summaryDue) {
+            summarisedNanos = nowNanos;
+            summarise();
         }
+        if (core.sequence() == before && !summaryDue && !stops) {
+            return false;
+        }
+        runningSeconds = core.control().storage().runningSeconds();
+        handOver(stops);
+        return true;
+    }
+
+    private void decideRecords() {
+        if (!gate.admits(core.sequence() + 1)) {
+            return;
+        }
+        mayCutShort = !foresight.wanted();
+        tail.poll(mayCutShort ? readAhead : foresight, HandOver.RECORDS_PER_SLOT);
+        readAhead.flush();
         if (cutShort) {
             cutShort = false;
             tail.rewind(core.sequence() + 1);
         }
-        return records;
     }
 
-    /** The chain comes last: once it is out, its records may be certified at any moment. */
-    void publish() {
-        publishing.finish();
-        output.endCycle();
-        standing.onApplied(core.sequence(), core.timeNanos());
-        chains.publish();
+    private void handOver(boolean stops) {
+        if (stops) {
+            loanAsked = false;
+            atMarker = false;
+            stopped = true;
+        }
+        core.handOver(batch.transcript);
+        batch.transcribedBytes = core.transcribedBytes() - bytesHandedOver;
+        bytesHandedOver = core.transcribedBytes();
+        batch.last = decided == start.sequence()
+                ? start
+                : new Stamp(decided, tail.digestAt(decided), tail.timelineAt(decided));
+        batch.timeNanos = decidedNanos;
+        batch.runningSeconds = runningSeconds;
+        batch.summary = summary;
+        batch.lendsCoreOut = stops;
+        batches.onFilled();
     }
 
     @Override
@@ -174,7 +184,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             int length) {
         if (cutShort
                 || atMarker
-                || (mayCutShort && output.hasEnoughForOneCycle(core.transcribedBytes() - bytesBeforeCycle))
+                || (mayCutShort && output.hasEnoughForOneCycle(core.transcribedBytes() - bytesHandedOver))
                 || !gate.admits(sequence)) {
             cutShort = true;
             return;
@@ -187,11 +197,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             } else if (kind == RecordKind.SERVICE) {
                 accessWarnings.beforeService(sequence, timeNanos, writerId);
             }
-            publishing.beforeRecord();
             core.decide(sequence, timeNanos, kind, writerId, payload, offset, length);
-            if (core.transcribedBytes() - bytesBeforeCycle >= bytesThatCanWait) {
-                publishing.finish();
-            }
         } catch (UnknownVersionException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError | AssertionError e) {
@@ -203,6 +209,22 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
                     ? damage
                     : new DamagedStateException("the core failed at " + sequence + ": " + e);
         }
+        decided = sequence;
+        decidedNanos = timeNanos;
+        if (output.isArchived()) {
+            batch.addStamp(tail.digestAt(sequence), tail.timelineAt(sequence));
+        }
+        afterRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+    }
+
+    private void afterRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
         if (kind == RecordKind.SERVICE && writerId == 0) {
             standing.setTimelines(core.control().timelines()); // The sequencers write only to begin one.
         }
@@ -223,8 +245,7 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
             certifier.witnessesChanged(sequence, core.control().witnesses());
         }
         if (core.control().isAtMarker()) {
-            publishing.finish(); // The archive must have all output up to the marker before it ends its chunks there.
-            output.onMarker(sequence);
+            batch.markers.addLong(sequence);
             markerProposer = writerId;
             atMarker = savesMarkerOf.test(writerId);
         }
@@ -238,30 +259,23 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     }
 
     /** How long until there is more to scrub, or to summarise. */
-    long idleNanos(long summaryNanos) {
-        return summary.sequence() != core.sequence() ? summaryNanos : ScrubPace.idleNanos(core.records());
+    long idleNanos() {
+        return summary.sequence() != core.sequence() && batch != null
+                ? SUMMARY_NANOS
+                : ScrubPace.idleNanos(core.records());
     }
 
-    void summarise() {
-        if (summary.sequence() != core.sequence()) {
-            // Only a switch changes it, and it takes a look at every book.
-            boolean switched =
-                    !summary.started() || summary.lastSwitch() != core.control().lastSwitchSequence();
-            int rulesInUse = switched ? core.control().rulesInUse() : summary.rulesInUse();
-            summary = CoreSummary.of(core, nodeId, requests, markerProposer, rulesInUse);
-        }
+    private void summarise() {
+        // Only a switch changes it, and it takes a look at every book.
+        boolean switched =
+                !summary.started() || summary.lastSwitch() != core.control().lastSwitchSequence();
+        int rulesInUse = switched ? core.control().rulesInUse() : summary.rulesInUse();
+        summary = CoreSummary.of(core, nodeId, requests, markerProposer, rulesInUse);
     }
 
-    /** If it returns true, this thread must leave the core alone for as long as it {@link #isLentOut}. */
-    boolean lendOutIfDue() {
-        if (!atMarker && !loanAsked) {
-            return false;
-        }
-        loanAsked = false;
-        atMarker = false;
-        summarise();
-        lentOut = true;
-        return true;
+    /** While this holds, the core's thread must leave the core alone. */
+    boolean isStopped() {
+        return stopped;
     }
 
     /** Another thread may use it while it {@link #isLentOut}, and once the core's thread has stopped following. */
@@ -269,18 +283,19 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
         return core;
     }
 
-    /** Whether the core has stopped, for another thread to save it. */
+    /** Whether the core has stopped for another thread to save it, and all that it decided is published. */
     boolean isLentOut() {
-        return lentOut;
+        return publishing.isLentOut();
     }
 
-    /** Has the core stop after its present cycle, marker or no. */
+    /** Has the core stop after its present batch, marker or no. */
     void askToLendOut() {
         loanAsked = true;
     }
 
     void giveBack() {
-        lentOut = false;
+        publishing.onGivenBack();
+        stopped = false;
     }
 
     /** Until a record has followed on, the snapshot may be of another history, and its chain value is not to be told. */
@@ -297,12 +312,12 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     }
 
     long applied() {
-        return chains.newest();
+        return chains().newest();
     }
 
-    /** At most a few milliseconds old. */
+    /** Of a record that is published, and at most a few milliseconds older than the last. */
     CoreSummary summary() {
-        return summary;
+        return publishing.summary();
     }
 
     /** The last in this node's name that had a time, or null. */
@@ -315,7 +330,11 @@ final class Follower implements RecordHandler, ArchiveWriter.LastRecord {
     }
 
     ChainHistory chains() {
-        return chains;
+        return publishing.chains();
+    }
+
+    Publishing publishing() {
+        return publishing;
     }
 
     Standing standing() {

@@ -45,7 +45,7 @@ final class LookBudget {
         return taken;
     }
 
-    static boolean anyWaits(RoleLine[] lines) {
+    private static boolean anyWaits(RoleLine[] lines) {
         for (RoleLine line : lines) {
             if (line.hasLooks()) {
                 return true;

@@ -1,99 +1,128 @@
 package meridian.replica;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import meridian.core.ChainListener;
 import meridian.core.Core;
 import meridian.core.wire.Publisher;
-import meridian.core.wire.Transcript;
 import meridian.platform.Miniature;
+import meridian.protocol.OutputHandler;
+import meridian.replica.archive.ArchiveWriter;
+import meridian.replica.certify.ChainHistory;
+import meridian.replica.host.Standing;
+import meridian.replica.lineage.Stamp;
 
 /**
- * Has a second thread hash and hand on a core's outputs while the core decides the next records. It helps only within a long
- * cycle, and is done by the end of it. So a short cycle wakes nobody, and between cycles the outputs belong to the core's thread.
- * That thread does for itself whatever the second has not begun.
+ * The second half of applying a record, on the replica's thread: it hashes what the core has decided, extends the chain, and hands
+ * the output on. That thread had to be woken to attest in any case, so an order waits for no further thread ({@code journal/330}).
  */
-public final class Publishing {
-    /** The most in one cycle. The core's thread publishes the end of each itself, so a short limit would cost throughput. */
-    public static final int RECORDS_PER_CYCLE = Miniature.size(2_048, 256);
+final class Publishing implements ArchiveWriter.LastRecord {
+    private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
 
-    private static final int RECORDS_PER_TRANSCRIPT = Miniature.size(128, 16);
-    private static final int TRANSCRIPTS = 8;
-
-    private final Core core;
+    private final HandOver<Batch> batches;
     private final Publisher publisher;
-    private final ChainListener listener;
-    private final Executor secondThread;
-    private final Runnable help = this::help;
-    private final AtomicBoolean helping = new AtomicBoolean();
-    private final Transcript[] queue =
-            Stream.generate(Transcript::new).limit(TRANSCRIPTS).toArray(Transcript[]::new);
-    private int decided;
+    private final CoreOutput output;
+    private final OutputHandler toRoles;
+    private final ChainListener afterRecord = this::afterRecord;
+    private final ChainHistory chains;
+    private final Standing standing;
+    /** Null between batches, unless a handler has thrown. */
+    private Batch open;
 
-    private volatile long handedOver;
-    private volatile long published;
+    private Stamp last;
+    private long runningSeconds;
+    private boolean lentOut;
+    private volatile CoreSummary summary;
 
-    // Guarded by this.
-    private RuntimeException failure;
-
-    public Publishing(Core core, ChainListener listener, Executor secondThread) {
-        this.core = core;
-        this.publisher = core.publisher();
-        this.listener = listener;
-        this.secondThread = secondThread;
+    Publishing(Core core, Stamp start, CoreSummary summary, HandOver<Batch> batches, CoreOutput output) {
+        this.batches = batches;
+        this.output = output;
+        this.summary = summary;
+        toRoles = output::toRoles;
+        publisher = core.publisher();
+        chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
+        standing = new Standing(core.sequence(), core.timeNanos());
+        last = start;
+        runningSeconds = core.control().storage().runningSeconds();
     }
 
-    /** Must come before each {@link Core#decide}. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
-    public void beforeRecord() {
-        if (decided++ < RECORDS_PER_TRANSCRIPT) {
-            return;
-        }
-        if (handedOver - published == TRANSCRIPTS) {
-            catchUp();
-        }
-        core.handOver(queue[(int) (handedOver % TRANSCRIPTS)]);
-        handedOver++;
-        decided = 1;
-        if (helping.compareAndSet(false, true)) {
-            secondThread.execute(help);
-        }
-    }
-
-    /** Returns once all that has been decided is published, or throws what a handler threw. */
-    public void finish() {
-        if (published < handedOver) {
-            catchUp();
-        }
-        decided = 0;
-        core.publish(listener);
-    }
-
-    private void help() {
-        boolean sound;
-        do {
-            sound = publishQueue() == null;
-            helping.set(false);
-        } while (sound && published < handedOver && helping.compareAndSet(false, true));
-    }
-
-    private void catchUp() {
-        RuntimeException failed = publishQueue();
-        if (failed != null) {
-            throw failed;
-        }
-    }
-
-    /** After a failure, which it returns, it publishes nothing more. */
-    private synchronized RuntimeException publishQueue() {
-        try {
-            for (; failure == null && published < handedOver; published++) {
-                publisher.publish(queue[(int) (published % TRANSCRIPTS)], listener);
+    /** Publishes what has been decided, up to one cycle's output. Returns whether the core's thread may be waiting for that. */
+    boolean publish() {
+        boolean madeRoom = false;
+        long bytes = 0;
+        for (Batch batch = batches.toEmpty(); batch != null; batch = batches.toEmpty()) {
+            if (bytes > 0 && output.hasEnoughForOneCycle(bytes + batch.transcribedBytes)) {
+                break;
             }
-        } catch (RuntimeException e) {
-            failure = e;
+            bytes += batch.transcribedBytes;
+            publish(batch);
+            madeRoom |= batches.onEmptied();
         }
-        return failure;
+        return madeRoom;
+    }
+
+    /** For a core that has been given up, whose chain is wanted for the search for the first wrong number. */
+    void finishUnheard() {
+        output.disconnect();
+        while (open == null && hasMore()) {
+            publish();
+        }
+    }
+
+    boolean hasMore() {
+        return batches.toEmpty() != null;
+    }
+
+    /** The chain comes last: once it is out, its records may be certified at any moment. */
+    private void publish(Batch batch) {
+        open = batch;
+        runningSeconds = batch.runningSeconds;
+        batch.takeWarnings(chains.newest() + 1, toRoles);
+        publisher.publish(batch.transcript, afterRecord);
+        last = batch.last;
+        output.endBatch();
+        standing.onApplied(last.sequence(), batch.timeNanos);
+        chains.publish();
+        summary = batch.summary;
+        lentOut |= batch.lendsCoreOut;
+        batch.clear();
+        open = null;
+    }
+
+    private void afterRecord(long sequence, long chain) {
+        chains.add(sequence, chain);
+        if (open.markers.containsLong(sequence)) {
+            output.onMarker(sequence);
+        }
+        open.takeWarnings(sequence + 1, toRoles);
+    }
+
+    /** For the record that was published last, or one that is being published. */
+    @Override
+    public Stamp stampAt(long sequence) {
+        return sequence == last.sequence() ? last : open.stampAt(sequence);
+    }
+
+    @Override
+    public long runningSeconds() {
+        return runningSeconds;
+    }
+
+    boolean isLentOut() {
+        return lentOut;
+    }
+
+    void onGivenBack() {
+        lentOut = false;
+    }
+
+    CoreSummary summary() {
+        return summary;
+    }
+
+    ChainHistory chains() {
+        return chains;
+    }
+
+    Standing standing() {
+        return standing;
     }
 }

@@ -51,7 +51,9 @@ final class Saving {
     private boolean saveAndGiveBack(Follower follower) {
         if (copying == null) {
             Core core = follower.core();
-            copying = writer.isWriting() ? null : writer.save(follower.stampAt(core.sequence()), core::freeze);
+            copying = writer.isWriting()
+                    ? null
+                    : writer.save(follower.publishing().stampAt(core.sequence()), core::freeze);
         } else if (copying.isDone()) {
             Throwable damage = copying.handle((done, failure) -> failure).join();
             copying = null;

@@ -129,10 +129,10 @@ final class Snapshotting {
         return current ? Availability.SERVING : Availability.ABSENT;
     }
 
-    /** Returns where the core's thread is to put all its output. */
+    /** Returns where all of the core's output is to go. */
     ArchiveWriter begin(Follower follower) {
         coreStart = follower.start().sequence();
-        outputs = archive.writerAfter(coreStart, follower);
+        outputs = archive.writerAfter(coreStart, follower.publishing());
         return outputs;
     }
 

@@ -15,14 +15,7 @@ import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.Channel;
-import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
-import meridian.protocol.RecordHandler;
-import meridian.protocol.RecordKind;
-import meridian.protocol.sbe.GenesisEncoder;
-import meridian.protocol.sbe.MessageHeaderEncoder;
-import meridian.protocol.sbe.NewOrderEncoder;
-import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.replica.archive.ArchiveClient;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.archive.OutputArchive;
@@ -30,7 +23,6 @@ import meridian.replica.output.OutputRing;
 import meridian.replica.output.RecentOutput;
 import meridian.replica.snapshot.SavedState;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,8 +41,8 @@ class FollowerTest {
         Follower witness = follower(List.of());
 
         int responses = 0;
-        while (gateway.apply(() -> false) > 0) {
-            witness.apply(() -> false);
+        while (applyABatch(gateway)) {
+            applyABatch(witness);
             int[] released = {0};
             recent.release(
                     witness.applied(), RECORDS, (channel, key, number, message, offset, length) -> released[0]++);
@@ -60,12 +52,12 @@ class FollowerTest {
         }
 
         Core atOnce = new Core(OutputHandler.NOBODY);
-        new Orders().poll(atOnce, RECORDS);
+        new Orders(RECORDS).poll(atOnce, RECORDS);
         assertThat(gateway.core().chain()).isEqualTo(atOnce.chain());
         assertThat(responses).isEqualTo(RECORDS - 1);
     }
 
-    /** Chunks end at the markers, and in the small archive also by size, while the second thread is at work. */
+    /** Chunks end at the markers, and in the small archive also by size, while the core is as far ahead as it can be. */
     @ParameterizedTest
     @ValueSource(ints = {2, 1_024})
     void theArchiveGetsEveryResponseOfTheCyclesInWhichItsChunksEnd(int megabytes, @TempDir Path directory) {
@@ -80,17 +72,20 @@ class FollowerTest {
         try (LiveNode snapshotter = LiveNode.embedded(cluster, "snapshotter-1");
                 LiveNode gateway = LiveNode.embedded(cluster, "gateway-1");
                 Network network = gateway.newNetwork()) {
-            CoreOutput output = new CoreOutput(64 << 20, snapshotter.background());
+            CoreOutput output = new CoreOutput(64 << 20, true);
             Follower follower = new Follower(
                     SavedState.empty(output), 1, new Orders(records, records / markers), output, proposer -> false);
             OutputArchive archive = OutputArchive.start(snapshotter, () -> true);
-            ArchiveWriter writer = archive.writerAfter(0, follower);
+            ArchiveWriter writer = archive.writerAfter(0, follower.publishing());
             ArchiveClient client = new ArchiveClient(gateway, network);
             output.connect(List.of(), writer);
             long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
             while (archive.resumeAfter() != records) {
                 assertThat(System.nanoTime() - deadlineNanos).isNegative();
-                follower.apply(() -> false);
+                while (follower.decide(System.nanoTime())) {
+                    Thread.onSpinWait();
+                }
+                follower.publishing().publish();
                 output.advanceArchive(follower.applied(), follower.applied());
                 network.poll(1_000_000);
             }
@@ -144,53 +139,14 @@ class FollowerTest {
     }
 
     private static Follower follower(List<OutputRing> rings) {
-        CoreOutput output = new CoreOutput(RING_BYTES, Runnable::run);
+        CoreOutput output = new CoreOutput(RING_BYTES, false);
         output.connect(rings, null);
-        return new Follower(SavedState.empty(output), 1, new Orders(), output, proposer -> false);
+        return new Follower(SavedState.empty(output), 1, new Orders(RECORDS), output, proposer -> false);
     }
 
-    /** The genesis, and then orders that are each rejected. */
-    private static final class Orders extends SilentTail {
-        private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
-        private final int records;
-        private final int markerInterval;
-        private long next = 1;
-
-        Orders() {
-            this(RECORDS, Integer.MAX_VALUE);
-        }
-
-        Orders(int records, int markerInterval) {
-            this.records = records;
-            this.markerInterval = markerInterval;
-        }
-
-        @Override
-        public void seek(long sequence) {
-            next = sequence;
-        }
-
-        @Override
-        public int poll(RecordHandler handler, int limit) {
-            int count = 0;
-            for (; count < limit && next <= records; count++, next++) {
-                MessageHeaderEncoder header = new MessageHeaderEncoder();
-                boolean marker = next % markerInterval == 0;
-                if (marker) {
-                    Envelope.begin(new SnapshotMarkerEncoder(), header, payload, 0)
-                            .previousMarker(next - markerInterval);
-                } else if (next == 1) {
-                    Envelope.begin(new GenesisEncoder(), header, payload, 0)
-                            .rules((short) 1)
-                            .witnesses(0, (short) 1);
-                } else {
-                    Envelope.begin(new NewOrderEncoder(), header, payload, 0).clientOrderId(next - 1);
-                }
-                int length = Envelope.HEADER_BYTES + payload.getShort(0);
-                handler.onRecord(
-                        next, 0, next == 1 || marker ? RecordKind.SERVICE : RecordKind.REQUEST, 1, payload, 0, length);
-            }
-            return count;
-        }
+    private static boolean applyABatch(Follower follower) {
+        boolean decided = follower.decide(0);
+        follower.publishing().publish();
+        return decided;
     }
 }

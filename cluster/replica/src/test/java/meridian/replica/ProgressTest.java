@@ -20,6 +20,7 @@ class ProgressTest {
     private static final short WITNESS = 1;
 
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
+    private final Ticks ticks = new Ticks();
     private Follower follower;
     private Progress progress;
     private long nowNanos;
@@ -32,8 +33,7 @@ class ProgressTest {
                 .rules((short) 1)
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
-        follower = new Follower(
-                new SavedState(core, Stamp.EMPTY), 1, new SilentTail(), CoreOutput.toNobody(), proposer -> false);
+        follower = new Follower(new SavedState(core, Stamp.EMPTY), 1, ticks, CoreOutput.toNobody(), proposer -> false);
         progress = new Progress(nowNanos, follower);
     }
 
@@ -69,8 +69,7 @@ class ProgressTest {
             nowNanos += MILLISECONDS.toNanos(1);
             head += 2;
             for (int count = 0; count < appliedEachMilli && follower.applied() < head; count++) {
-                follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.TICK, 0, payload, 0, 0);
-                follower.publish();
+                ticks.applyOne(follower, nowNanos);
             }
             follower.certifier()
                     .onAttestation(

@@ -3,87 +3,109 @@ package meridian.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.SplittableRandom;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.protocol.Envelope;
-import meridian.protocol.RecordHandler;
-import meridian.protocol.RecordKind;
-import meridian.protocol.sbe.GenesisEncoder;
-import meridian.protocol.sbe.MessageHeaderEncoder;
-import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.OutputHandler;
+import meridian.replica.lineage.Stamp;
+import meridian.replica.snapshot.SavedState;
 import org.agrona.collections.LongArrayList;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PublishingTest {
     private static final int RECORDS = 500_000;
+    private static final int RING_BYTES = 64 << 20;
 
-    /** One that races the core, one that is always ahead, and one that never gets a processor. */
-    static Stream<Executor> secondThreads() {
-        return Stream.of(ForkJoinPool.commonPool(), Runnable::run, task -> {});
-    }
-
+    /** One that races the publisher, and one that is always as far ahead of it as it can be. */
     @ParameterizedTest
-    @MethodSource("secondThreads")
-    void outputsAndChainValuesComeAsOnOneThreadAndAreCompleteAfterEachCycle(Executor secondThread) {
+    @ValueSource(booleans = {true, false})
+    void outputsAndChainValuesComeAsOnOneThreadAndAreCompleteAfterEachCycle(boolean races) {
         LongArrayList expected = new LongArrayList();
         LongArrayList heard = new LongArrayList();
         Core plain = new Core((channel, key, number, message, offset, length) -> expected.addLong(number));
         Core core = new Core((channel, key, number, message, offset, length) -> heard.addLong(number));
-        Publishing publishing = new Publishing(core, (sequence, chain) -> heard.addLong(chain), secondThread);
-        SplittableRandom random = new SplittableRandom(1);
-
-        play((sequence, time, kind, writer, payload, offset, length) -> {
-            plain.onRecord(sequence, time, kind, writer, payload, offset, length);
-            expected.addLong(plain.chain());
-            publishing.beforeRecord();
-            core.decide(sequence, time, kind, writer, payload, offset, length);
-            if (random.nextInt(1_000) == 0 || sequence == RECORDS) {
-                publishing.finish();
-                assertThat(core.chain()).isEqualTo(plain.chain());
+        Orders sameOrders = new Orders(RECORDS);
+        Follower follower = follower(core);
+        CompletableFuture<Void> racing = CompletableFuture.runAsync(() -> {
+            while (races && core.sequence() < RECORDS) {
+                follower.decide(System.nanoTime());
             }
         });
 
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (follower.applied() < RECORDS) {
+            assertThat(System.nanoTime() - deadlineNanos).isNegative();
+            if (!races) {
+                decideAllThatFits(follower);
+            }
+            follower.publishing().publish();
+            while (plain.sequence() < follower.applied()) {
+                sameOrders.poll(plain, 1);
+                assertThat(follower.chains().at(plain.sequence())).isEqualTo(plain.chain());
+            }
+            assertThat(heard.size()).isEqualTo(expected.size());
+            assertThat(follower.summary().sequence()).isLessThanOrEqualTo(follower.applied());
+        }
+
+        racing.join();
         assertThat(heard.toLongArray()).isEqualTo(expected.toLongArray());
     }
 
-    @ParameterizedTest
-    @MethodSource("secondThreads")
-    void aHandlersFailureReachesTheCoresThreadAndNothingIsPublishedAfterIt(Executor secondThread) {
+    @Test
+    void aHandlersFailureReachesTheReplicasThreadAndNothingIsPublishedAfterIt() {
         long[] last = {0};
-        Core core = new Core((channel, key, number, message, offset, length) -> {
+        Follower follower = follower(new Core((channel, key, number, message, offset, length) -> {
             if (Envelope.sequence(message, offset) == 300) {
                 throw new DamagedStateException("a damaged ring");
             }
-        });
-        Publishing publishing = new Publishing(core, (sequence, chain) -> last[0] = sequence, secondThread);
+            last[0] = Envelope.sequence(message, offset);
+        }));
+        decideAllThatFits(follower);
 
-        assertThatThrownBy(() -> play((sequence, time, kind, writer, payload, offset, length) -> {
-                    publishing.beforeRecord();
-                    core.decide(sequence, time, kind, writer, payload, offset, length);
-                }))
-                .hasMessage("a damaged ring");
-        assertThatThrownBy(publishing::finish).hasMessage("a damaged ring");
+        assertThatThrownBy(follower.publishing()::publish).hasMessage("a damaged ring");
+        follower.publishing().finishUnheard();
+
         assertThat(last[0]).isEqualTo(299);
+        assertThat(follower.applied()).isLessThan(300);
     }
 
-    /** The genesis, and then orders that are each rejected. */
-    private static void play(RecordHandler handler) {
-        UnsafeBuffer payload = new UnsafeBuffer(new byte[256]);
-        MessageHeaderEncoder header = new MessageHeaderEncoder();
-        Envelope.begin(new GenesisEncoder(), header, payload, 0)
-                .rules((short) 1)
-                .witnesses(0, (short) 1);
-        handler.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
-        for (long next = 2; next <= RECORDS; next++) {
-            Envelope.begin(new NewOrderEncoder(), header, payload, 0).clientOrderId(next - 1);
-            handler.onRecord(
-                    next, 0, RecordKind.REQUEST, 1, payload, 0, Envelope.HEADER_BYTES + NewOrderEncoder.BLOCK_LENGTH);
+    @Test
+    void aCoreIsLentOutAtAMarkerOnlyOnceItsChainHasComeThatFar() {
+        Core core = new Core(OutputHandler.NOBODY);
+        Follower follower = new Follower(
+                new SavedState(core, Stamp.EMPTY),
+                1,
+                new Orders(RECORDS, 1_000),
+                new CoreOutput(RING_BYTES, true),
+                proposer -> true);
+        decideAllThatFits(follower);
+
+        assertThat(core.sequence()).isEqualTo(1_000);
+        assertThat(follower.isLentOut()).isFalse();
+
+        follower.publishing().publish();
+
+        assertThat(follower.isLentOut()).isTrue();
+        assertThat(follower.chains().at(1_000)).isEqualTo(core.chain());
+        assertThat(follower.summary().lastMarker()).isEqualTo(1_000);
+    }
+
+    private static void decideAllThatFits(Follower follower) {
+        while (!follower.isStopped() && follower.decide(System.nanoTime())) {
+            Thread.onSpinWait();
         }
+    }
+
+    private static Follower follower(Core core) {
+        return new Follower(
+                new SavedState(core, Stamp.EMPTY),
+                1,
+                new Orders(RECORDS),
+                new CoreOutput(RING_BYTES, false),
+                proposer -> false);
     }
 }

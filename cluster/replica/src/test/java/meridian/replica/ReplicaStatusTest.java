@@ -27,6 +27,7 @@ class ReplicaStatusTest {
 
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
     private LiveNode node;
+    private final Ticks ticks = new Ticks();
     private Follower follower;
     private Progress progress;
     private ReplicaStatus status;
@@ -42,8 +43,7 @@ class ReplicaStatusTest {
                 .rules((short) 1)
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
-        follower = new Follower(
-                new SavedState(core, Stamp.EMPTY), 1, new SilentTail(), CoreOutput.toNobody(), proposer -> false);
+        follower = new Follower(new SavedState(core, Stamp.EMPTY), 1, ticks, CoreOutput.toNobody(), proposer -> false);
         progress = new Progress(nowNanos, follower);
         status = new ReplicaStatus(node);
         status.enter(ReplicaState.LIVE);
@@ -120,8 +120,7 @@ class ReplicaStatusTest {
 
     private void applyANewRecord() {
         head++;
-        follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.TICK, 0, payload, 0, 0);
-        follower.publish();
+        ticks.applyOne(follower, nowNanos);
     }
 
     private void keepUp() {
@@ -136,7 +135,8 @@ class ReplicaStatusTest {
             eachMilli.run();
             follower.certifier().advance();
             progress.update(nowNanos, follower, head);
-            follower.summarise();
+            follower.decide(nowNanos);
+            follower.publishing().publish();
             status.update(nowNanos, follower, progress, head);
         }
     }

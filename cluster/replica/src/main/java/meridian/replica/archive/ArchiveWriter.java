@@ -25,7 +25,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * Takes one core's output as it is made, even during a replay that nobody has certified yet, and writes it out in the
- * background. A chunk is published only once the witnesses agree with this core through its end. The core's thread
+ * background. A chunk is published only once the witnesses agree with this core through its end. The replica's thread
  * only copies each message into a batch, and never waits here.
  */
 public final class ArchiveWriter implements OutputHandler, AutoCloseable {
@@ -36,7 +36,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     /** In a crash at 600,000 requests a second, the output is more than one thread can compress and force (journal/252). */
     private static final int WRITERS = 3;
 
-    /** What the core's thread can say of the record that it applied last, even while it applies the next. */
+    /** What is known of the record whose output came last, even while that of the next is coming. */
     public interface LastRecord {
         Stamp stampAt(long sequence);
 
@@ -132,11 +132,6 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         if (mayPublishOldest() && publishing.compareAndSet(false, true)) {
             inBackground(this::publish, () -> publishing.set(false));
         }
-    }
-
-    /** Another thread may add this much, with 12 bytes counted for each message. The end of a chunk needs the core's. */
-    public int bytesBeforeCut() {
-        return Math.min(marketData.bytesBeforeCut(), privateOutput.bytesBeforeCut());
     }
 
     /** False while the disk is several batches behind, or has no room. The archive may have no gap, so the core must then pause. */

@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * Gathers one kind of a core's output into batches, each of which becomes a chunk. Of what lies before the end of its store, it
- * gathers only the gaps. For the core's thread.
+ * gathers only the gaps. For the replica's thread.
  */
 final class ChunkCutter {
     interface Sink {
@@ -51,11 +51,6 @@ final class ChunkCutter {
         }
         outputSequence = sequence;
         filling.add(stream, number, message, offset, length);
-    }
-
-    /** How many more bytes it can surely take without ending a chunk. */
-    int bytesBeforeCut() {
-        return wanted.isEmpty() ? batchBytes - filling.bytes() : 0;
     }
 
     void cut(long throughSequence) {

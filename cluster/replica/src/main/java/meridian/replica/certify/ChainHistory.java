@@ -5,14 +5,14 @@ import meridian.platform.memory.SparseMemory;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * One core's recent chain values, by sequence number. The core's thread adds them, and any thread may read those that have
+ * One core's recent chain values, by sequence number. The replica's thread adds them, and any thread may read those that have
  * been published. A reader never gets a value that is being overwritten.
  */
 public final class ChainHistory {
     private final SparseMemory memory;
     private final UnsafeBuffer chains;
     private final int capacity;
-    /** The core's thread may be this far beyond what it has published, so the oldest of the ring are not shown. */
+    /** The writer may be this far beyond what it has published, so the oldest of the ring are not shown. */
     private final int mostUnpublished;
 
     private final long first;
@@ -43,7 +43,6 @@ public final class ChainHistory {
         VarHandle.storeStoreFence();
     }
 
-    /** For one thread other than the core's. */
     public void prepareMemory() {
         memory.prepareAfter((last - first) * Long.BYTES);
     }

@@ -23,7 +23,7 @@ final class GraceForRole {
         this.ring = ring;
     }
 
-    /** For the core's thread, before each cycle. */
+    /** For the replica's thread, before each cycle. */
     boolean holdsCoreBack(long nowNanos) {
         if (!ring.isFillingUp()) {
             waitedNanos = 0;

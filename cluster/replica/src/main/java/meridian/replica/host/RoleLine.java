@@ -27,7 +27,7 @@ public final class RoleLine {
         return ring;
     }
 
-    /** For the core's thread, like {@link #takeOneLook} and {@link #onApplied}. */
+    /** For the core's thread, like {@link #takeOneLook}. */
     public boolean hasLooks() {
         Looks<Core> open = looks;
         return open != null && open.hasQuestions();
@@ -45,7 +45,7 @@ public final class RoleLine {
         return true;
     }
 
-    /** For the core's thread. Whether to apply nothing for now, so that the role can make room. */
+    /** For the replica's thread, like the next two. Whether to publish nothing for now, so that the role can make room. */
     public boolean holdsCoreBack(long nowNanos) {
         return grace.holdsCoreBack(nowNanos) && isServing();
     }
@@ -57,7 +57,7 @@ public final class RoleLine {
         }
     }
 
-    /** For the replica's thread, once more has been certified. */
+    /** Once more has been certified. */
     public void onCertified() {
         Looks<Core> open = looks;
         if (open == null || (pace == Pace.BATCHING && !ring.isFillingUp())) {

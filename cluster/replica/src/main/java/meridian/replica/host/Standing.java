@@ -29,7 +29,7 @@ public final class Standing {
         certified = sequence;
     }
 
-    /** For the core's thread. */
+    /** For the replica's thread. */
     public void onApplied(long sequence, long timeNanos) {
         applied = sequence;
         appliedNanos = timeNanos;

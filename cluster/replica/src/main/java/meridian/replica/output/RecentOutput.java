@@ -212,7 +212,7 @@ public final class RecentOutput {
         return Math.floorMod(Hashing.hash(stream) + milestone, milestones.length);
     }
 
-    /** False if the entry is gone. The core's thread may be writing over it at this moment, so only a copy can be trusted. */
+    /** False if the entry is gone. The replica's thread may be writing over it at this moment, so only a copy can be trusted. */
     private boolean copy(long position, ExpandableArrayBuffer copies, int to) {
         if (!ring.holds(position)) {
             return false;

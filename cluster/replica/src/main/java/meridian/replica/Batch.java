@@ -1,0 +1,73 @@
+package meridian.replica;
+
+import meridian.core.wire.Transcript;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.OutputHandler;
+import meridian.replica.lineage.Stamp;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Records that the core has decided, with all that the replica's thread must know to publish them. That thread never reads the core,
+ * which may be well ahead by then. A batch may have no record, and only bring a summary.
+ */
+final class Batch {
+    private static final Channel[] CHANNELS = Channel.values();
+    private static final int WARNING_LENGTH = 4;
+    private static final int WARNING = 8;
+
+    final Transcript transcript = new Transcript();
+
+    long transcribedBytes;
+    long timeNanos;
+    long runningSeconds;
+    Stamp last;
+    CoreSummary summary;
+    /** Whether the core has stopped after this batch, to be saved. */
+    boolean lendsCoreOut;
+
+    final LongArrayList markers = new LongArrayList();
+
+    /** The digest and the timeline of each record, where the archive may want to end a chunk at any of them. */
+    private final LongArrayList stamps = new LongArrayList();
+
+    private final ExpandableArrayBuffer warnings = new ExpandableArrayBuffer();
+    private int warningsEnd;
+    private int nextWarning;
+
+    void addStamp(long digest, long timelineId) {
+        stamps.addLong(digest);
+        stamps.addLong(timelineId);
+    }
+
+    Stamp stampAt(long sequence) {
+        int at = stamps.size() - 2 * Math.toIntExact(last.sequence() - sequence + 1);
+        return new Stamp(sequence, stamps.getLong(at), stamps.getLong(at + 1));
+    }
+
+    void addWarning(Channel channel, DirectBuffer message, int offset, int length) {
+        warnings.putInt(warningsEnd, channel.ordinal());
+        warnings.putInt(warningsEnd + WARNING_LENGTH, length);
+        warnings.putBytes(warningsEnd + WARNING, message, offset, length);
+        warningsEnd += WARNING + length;
+    }
+
+    /** Hands over those that go before this record's output. */
+    void takeWarnings(long sequence, OutputHandler handler) {
+        while (nextWarning < warningsEnd && Envelope.sequence(warnings, nextWarning + WARNING) <= sequence) {
+            int length = warnings.getInt(nextWarning + WARNING_LENGTH);
+            Channel channel = CHANNELS[warnings.getInt(nextWarning)];
+            handler.onOutput(channel, Channel.ACCESS_KEY, 0, warnings, nextWarning + WARNING, length);
+            nextWarning += WARNING + length;
+        }
+    }
+
+    void clear() {
+        stamps.clear();
+        markers.clear();
+        warningsEnd = 0;
+        nextWarning = 0;
+    }
+}
