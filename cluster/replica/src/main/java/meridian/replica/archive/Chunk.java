@@ -13,18 +13,17 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * A file with the output of the records after one number and through another, sorted by stream and number. It has
- * compressed pages, then an index with each page's first message, then a footer; {@code docs/stream.md} has the layout.
+ * packed pages, then an index with each page's first message, then a footer; {@code docs/stream.md} has the layout.
  * Its name has all of these fields, so that a start opens no file however many there are.
  *
  * @param timelineId that of its last record
  * @param second when its last record was made, in the venue's running time
  */
 record Chunk(long afterSequence, long throughSequence, long timelineId, long second, long bytes) {
-    static final int FORMAT = 0x4D52_4133;
-    static final String FORMAT_NAME = "MRA3";
+    static final int FORMAT = 0x4D52_4134;
+    static final String FORMAT_NAME = "MRA4";
     static final int FOOTER_BYTES = 12;
     static final int INDEX_ENTRY_BYTES = 32;
-    static final int RUN_HEADER_BYTES = 20;
     /** The last page is listed under this. It has the stamp of the last record, and a bit for each stream in the others. */
     static final long STREAM_LIST = Long.MAX_VALUE;
 

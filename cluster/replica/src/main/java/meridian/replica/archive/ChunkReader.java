@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import meridian.replica.lineage.Stamp;
 import net.jpountz.lz4.LZ4Exception;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Finds one stream's messages in a {@link Chunk}, verifying all that it reads. Blocks on the disk. It keeps its buffers,
@@ -19,7 +20,9 @@ final class ChunkReader {
     private static final int NUMBER = 8;
     private static final int POSITION = 16;
     private static final int STORED_BYTES = 20;
-    private static final int PAGE_BYTES = 24;
+    /** The sum of a page's messages, or the full size of the list of streams. */
+    private static final int CONTENTS = 24;
+
     private static final int CHECKSUM = 28;
 
     static final class DamagedException extends IOException {
@@ -41,7 +44,8 @@ final class ChunkReader {
 
     private ByteBuffer index = ByteBuffer.allocate(0);
     private ByteBuffer stored = ByteBuffer.allocate(0);
-    private ByteBuffer page = ByteBuffer.allocate(0);
+    private ByteBuffer list = ByteBuffer.allocate(0);
+    private final PageDecoder page = new PageDecoder();
 
     /** Visits the stream's messages from the number on. A damaged page is passed over, and thrown at the end. */
     void visit(Path chunk, long stream, long fromNumber, Visitor visitor) throws IOException {
@@ -69,7 +73,7 @@ final class ChunkReader {
                 entry += Chunk.INDEX_ENTRY_BYTES) {
             try {
                 readPage(file, entry);
-                more = visitPage(stream, fromNumber, visitor);
+                more = page.visit(stream, fromNumber, visitor);
             } catch (DamagedException inThisPage) {
                 damage = inThisPage;
             }
@@ -91,8 +95,8 @@ final class ChunkReader {
     private ByteBuffer readLastPage(Path chunk) throws IOException {
         try (FileChannel file = FileChannel.open(chunk)) {
             readIndex(file);
-            readPage(file, streamListEntry());
-            return page;
+            readStreamList(file);
+            return list;
         }
     }
 
@@ -102,12 +106,7 @@ final class ChunkReader {
             readIndex(file);
             for (int entry = 0; entry < streamListEntry(); entry += Chunk.INDEX_ENTRY_BYTES) {
                 readPage(file, entry);
-                while (page.hasRemaining()) {
-                    page.position(page.position() + 2 * Long.BYTES);
-                    for (int runEnd = page.getInt() + page.position(); page.position() < runEnd; count++) {
-                        page.position(page.getChar() + page.position());
-                    }
-                }
+                count += page.count();
             }
         }
         return count;
@@ -121,32 +120,16 @@ final class ChunkReader {
     void verify(Path chunk) throws IOException {
         try (FileChannel file = FileChannel.open(chunk)) {
             readIndex(file);
-            for (int entry = 0; entry < index.limit() - Chunk.FOOTER_BYTES; entry += Chunk.INDEX_ENTRY_BYTES) {
+            for (int entry = 0; entry < streamListEntry(); entry += Chunk.INDEX_ENTRY_BYTES) {
                 readPage(file, entry);
             }
+            readStreamList(file);
         }
     }
 
     private boolean startsBy(int entry, long stream, long number) {
         long first = index.getLong(entry);
         return first < stream || first == stream && index.getLong(entry + NUMBER) <= number;
-    }
-
-    private boolean visitPage(long stream, long fromNumber, Visitor visitor) {
-        while (page.hasRemaining()) {
-            long runStream = page.getLong();
-            long number = page.getLong();
-            int runEnd = page.getInt() + page.position();
-            for (; runStream == stream && page.position() < runEnd; number++) {
-                int length = page.getChar();
-                if (number >= fromNumber && !visitor.onMessage(number, page.array(), page.position(), length)) {
-                    return false;
-                }
-                page.position(page.position() + length);
-            }
-            page.position(runEnd);
-        }
-        return true;
     }
 
     private void readIndex(FileChannel file) throws IOException {
@@ -169,16 +152,34 @@ final class ChunkReader {
     private void readPage(FileChannel file, int entry) throws IOException {
         int position = index.getInt(entry + POSITION);
         stored = read(file, position, index.getInt(entry + STORED_BYTES), stored);
-        page = sized(page, index.getInt(entry + PAGE_BYTES));
+        if (Chunk.checksum(stored, stored.limit()) != index.getInt(entry + CHECKSUM)
+                || !hasSum(index.getInt(entry + CONTENTS))) {
+            throw new DamagedException("the page at " + position + " fails its checksum");
+        }
+    }
+
+    private boolean hasSum(int expected) {
+        try {
+            return Long.hashCode(page.decode(new UnsafeBuffer(stored.array()), stored.limit())) == expected;
+        } catch (IndexOutOfBoundsException senseless) {
+            return false;
+        }
+    }
+
+    private void readStreamList(FileChannel file) throws IOException {
+        int entry = streamListEntry();
+        int position = index.getInt(entry + POSITION);
+        stored = read(file, position, index.getInt(entry + STORED_BYTES), stored);
+        list = sized(list, index.getInt(entry + CONTENTS));
         int length;
         try {
             length = Chunk.LZ4
                     .safeDecompressor()
-                    .decompress(stored.array(), 0, stored.limit(), page.array(), 0, page.limit());
+                    .decompress(stored.array(), 0, stored.limit(), list.array(), 0, list.limit());
         } catch (LZ4Exception e) {
             throw new DamagedException("the page at " + position + " does not decompress");
         }
-        if (length != page.limit() || Chunk.checksum(page, length) != index.getInt(entry + CHECKSUM)) {
+        if (length != list.limit() || Chunk.checksum(list, length) != index.getInt(entry + CHECKSUM)) {
             throw new DamagedException("the page at " + position + " fails its checksum");
         }
     }
@@ -205,7 +206,8 @@ final class ChunkReader {
     }
 
     private static ByteBuffer sized(ByteBuffer spare, int length) {
-        ByteBuffer buffer = spare.capacity() >= length ? spare.clear() : ByteBuffer.allocate(length + length / 4);
+        int room = length + Long.BYTES; // A page is read in whole words.
+        ByteBuffer buffer = spare.capacity() >= room ? spare.clear() : ByteBuffer.allocate(room + room / 4);
         return buffer.limit(length);
     }
 }

@@ -8,18 +8,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.zip.CRC32C;
 import meridian.core.DamagedStateException;
 import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
 import meridian.replica.lineage.Stamp;
-import net.jpountz.lz4.LZ4Compressor;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Writes one {@link Chunk} after another, from the same buffers. Blocks on the disk. */
 final class ChunkWriter {
-    private static final int PAGE_BYTES = Miniature.size(32 << 10, 1 << 10);
-    private static final int MAX_MESSAGE_BYTES = Miniature.size(0xFFFF, 512);
+    private static final int PAGE_BYTES = Miniature.size(12 << 10, 1 << 9);
     private static final int MOST_UNUSED_PERCENT = 12;
 
     interface Contents {
@@ -27,20 +24,19 @@ final class ChunkWriter {
         long drainTo(ChunkWriter chunk) throws IOException;
     }
 
-    private final LZ4Compressor compressor = Chunk.LZ4.fastCompressor();
-    private final ByteBuffer page =
-            ByteBuffer.allocate(PAGE_BYTES + Chunk.RUN_HEADER_BYTES + Short.BYTES + MAX_MESSAGE_BYTES);
     private final ByteBuffer unwritten =
-            ByteBuffer.allocate(SharedDisk.BURST_BYTES + compressor.maxCompressedLength(page.capacity()));
-    private final UnsafeBuffer pageBytes = new UnsafeBuffer(page.array());
+            ByteBuffer.allocate(SharedDisk.BURST_BYTES + PAGE_BYTES + PageEncoder.MAX_PACKED_BYTES);
+    private final PageEncoder page = new PageEncoder(unwritten.array());
+    private final CRC32C crc = new CRC32C();
     private final BitSet streams = new BitSet();
     private ByteBuffer index = ByteBuffer.allocate(Chunk.FOOTER_BYTES);
     private FileChannel file;
     private int fileBytes;
     private long writtenSum;
-    private int runStart;
-    private long runStream;
-    private long runNextNumber;
+    private int pageStart;
+    private long firstStream;
+    private long firstNumber;
+    private long lastStream;
 
     /**
      * Writes a file, over whatever is in it. Returns the size of that, which is then durable.
@@ -51,8 +47,8 @@ final class ChunkWriter {
         try (FileChannel opened = FileChannel.open(path, CREATE, WRITE)) {
             file = opened;
             fileBytes = 0;
-            page.clear();
-            unwritten.clear();
+            beginPageAt(0);
+            lastStream = -1;
             index.clear();
             streams.clear();
             writtenSum = 0;
@@ -65,35 +61,30 @@ final class ChunkWriter {
         }
     }
 
-    /** Messages must come sorted. */
-    void add(long stream, long number, DirectBuffer message, int offset, int length) throws IOException {
-        if (length > MAX_MESSAGE_BYTES) {
-            throw new IllegalArgumentException("an output message of " + length + " bytes");
+    /** Messages must come sorted, with their last words filled up with zeros. */
+    void add(long stream, long number, long[] words, int offset, int length) throws IOException {
+        if (page.position() == pageStart) {
+            firstStream = stream;
+            firstNumber = number;
         }
-        if (page.position() == 0 || stream != runStream || number != runNextNumber) {
-            runStart = page.position();
-            runStream = stream;
+        if (stream != lastStream) {
+            lastStream = stream;
             streams.set(StreamId.bit(stream));
-            page.putLong(stream).putLong(number).putInt(0);
         }
-        runNextNumber = number + 1;
-        page.putChar((char) length);
-        message.getBytes(offset, page.array(), page.position(), length);
-        page.position(page.position() + length);
-        page.putInt(runStart + 2 * Long.BYTES, page.position() - runStart - Chunk.RUN_HEADER_BYTES);
-        if (page.position() >= PAGE_BYTES) {
+        page.add(stream, number, words, offset, length);
+        if (page.position() - pageStart >= PAGE_BYTES) {
             endPage();
         }
     }
 
     private long finish(Stamp stamp) throws IOException {
-        write(unwritten.flip());
+        writePages();
         byte[] bits = streams.toByteArray();
         ByteBuffer list =
                 stamp.writeTo(ByteBuffer.allocate(Stamp.BYTES + bits.length)).put(bits);
-        byte[] stored = compressor.compress(list.array());
+        byte[] stored = Chunk.LZ4.fastCompressor().compress(list.array());
         write(ByteBuffer.wrap(stored));
-        listPage(Chunk.STREAM_LIST, 0, stored.length, list, list.limit());
+        listPage(Chunk.STREAM_LIST, 0, stored.length, list.limit(), Chunk.checksum(list, list.limit()));
         index.putInt(index.position()).putInt(Chunk.FORMAT);
         index.putInt(Chunk.checksum(index, index.position()));
         // The index says where the pages are, so what is left of a slightly larger file can lie unused before it.
@@ -109,45 +100,42 @@ final class ChunkWriter {
         return file.size();
     }
 
+    /** The page's sum goes into the index, so a reader finds damage that was done to it even before its checksum was taken. */
     private void endPage() throws IOException {
-        if (page.position() == 0) {
+        if (page.position() == pageStart) {
             return;
         }
-        int stored = compressor.compress(page.array(), 0, page.position(), unwritten.array(), unwritten.position());
-        unwritten.position(unwritten.position() + stored);
-        listPage(page.getLong(0), page.getLong(Long.BYTES), stored, page, page.position());
-        // Only now, so that no damage can fall between this check and the page's own checksum.
-        writtenSum += sumOfPage();
-        page.clear();
-        if (unwritten.position() >= SharedDisk.BURST_BYTES) {
-            write(unwritten.flip());
-            unwritten.clear();
+        crc.reset();
+        crc.update(unwritten.limit(page.position()).position(pageStart));
+        listPage(
+                firstStream, firstNumber, page.position() - pageStart, Long.hashCode(page.sum()), (int) crc.getValue());
+        writtenSum += page.sum();
+        if (page.position() >= SharedDisk.BURST_BYTES) {
+            writePages();
             file.force(false);
+        } else {
+            beginPageAt(page.position());
         }
     }
 
-    private void listPage(long firstStream, long firstNumber, int storedBytes, ByteBuffer bytes, int length) {
+    private void writePages() throws IOException {
+        write(unwritten.limit(page.position()).position(0));
+        beginPageAt(0);
+    }
+
+    private void beginPageAt(int start) {
+        pageStart = start;
+        page.beginPageAt(start);
+    }
+
+    private void listPage(long stream, long number, int storedBytes, int contents, int checksum) {
         if (index.remaining() < Chunk.INDEX_ENTRY_BYTES + Chunk.FOOTER_BYTES) {
             index = ByteBuffer.allocate(2 * index.capacity() + Chunk.INDEX_ENTRY_BYTES)
                     .put(index.flip());
         }
-        index.putLong(firstStream).putLong(firstNumber);
-        index.putInt(fileBytes).putInt(storedBytes).putInt(length).putInt(Chunk.checksum(bytes, length));
+        index.putLong(stream).putLong(number);
+        index.putInt(fileBytes).putInt(storedBytes).putInt(contents).putInt(checksum);
         fileBytes += storedBytes;
-    }
-
-    private long sumOfPage() {
-        long total = 0;
-        for (page.flip(); page.hasRemaining(); ) {
-            long stream = page.getLong();
-            long number = page.getLong();
-            for (int runEnd = page.getInt() + page.position(); page.position() < runEnd; number++) {
-                int length = page.getChar();
-                total += MessageSum.of(stream, number, pageBytes, page.position(), length);
-                page.position(page.position() + length);
-            }
-        }
-        return total;
     }
 
     private void write(ByteBuffer bytes) throws IOException {

@@ -1,45 +1,74 @@
 package meridian.replica.archive;
 
+import static meridian.replica.archive.PageEncoder.ORDER;
+
 import java.io.IOException;
 import java.util.Arrays;
+import meridian.platform.Miniature;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 
 /** Output in the order it was made. Adding only appends; grouping by stream is left to whoever writes it out. */
 final class OutputBatch implements ChunkWriter.Contents {
     private static final int OFFSET_BITS = Long.SIZE - 1 - StreamId.BITS;
     private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
-    private static final int LENGTH = 8;
-    private static final int MESSAGE = 12;
-    private static final int USUAL_BYTES = 64;
+    /** The first word has the number, and in its upper bits the length. Whole words of the message follow. */
+    private static final int LENGTH_SHIFT = 54;
+
+    /** A batch grows by slabs, and so makes no garbage. Arrays are read far more quickly than buffers are (journal/331). */
+    private static final int SLAB_BITS = Miniature.size(15, 9);
+
+    private static final int SLAB_WORDS = 1 << SLAB_BITS;
+    private static final int WORDS_PER_LINE = 8;
     private static final int FETCHED_TOGETHER = 64;
 
-    private final ExpandableArrayBuffer messages = new ExpandableArrayBuffer();
+    private long[][] slabs = {};
     /** Stream, then offset: sorting these groups the messages and keeps each stream in order. */
     private long[] entries = new long[1024];
 
     private int count;
-    private int bytes;
+    private int end;
     private long sum;
-    private int fetchedSum; // Only keeps the compiler from dropping the loads.
+    private long fetchedSum; // Only keeps the compiler from dropping the loads.
 
     void add(long stream, long number, DirectBuffer message, int offset, int length) {
-        if (bytes > OFFSET_MASK) {
+        if (length > PageEncoder.MAX_MESSAGE_BYTES || number >>> LENGTH_SHIFT != 0) {
+            throw new IllegalArgumentException("an output message of " + length + " bytes, with the number " + number);
+        }
+        long[] slab = slabWithRoom();
+        entries[count++] = stream << OFFSET_BITS | end;
+        int at = end % SLAB_WORDS;
+        slab[at++] = number | (long) length << LENGTH_SHIFT;
+        long messageSum = MessageSum.begin(stream, number, length);
+        for (int word = 0; word < length - Long.BYTES; word += Long.BYTES) {
+            long value = message.getLong(offset + word, ORDER);
+            slab[at++] = value;
+            messageSum = MessageSum.mix(messageSum, value);
+        }
+        long last = MessageSum.lastWord(message, offset, length);
+        slab[at++] = last;
+        sum += MessageSum.mix(messageSum, last);
+        end += at - end % SLAB_WORDS;
+    }
+
+    private long[] slabWithRoom() {
+        if (end % SLAB_WORDS + PageEncoder.WORDS_PER_KIND > SLAB_WORDS) {
+            end += SLAB_WORDS - end % SLAB_WORDS;
+        }
+        if (end > OFFSET_MASK / Long.BYTES) {
             throw new IllegalStateException("one record made more output than a batch holds");
         }
         if (count == entries.length) {
             entries = Arrays.copyOf(entries, 2 * count);
         }
-        sum += MessageSum.of(stream, number, message, offset, length);
-        entries[count++] = stream << OFFSET_BITS | bytes;
-        messages.putLong(bytes, number);
-        messages.putInt(bytes + LENGTH, length);
-        messages.putBytes(bytes + MESSAGE, message, offset, length);
-        bytes += MESSAGE + length;
+        if (end >>> SLAB_BITS == slabs.length) {
+            slabs = Arrays.copyOf(slabs, slabs.length + 1);
+            slabs[slabs.length - 1] = new long[SLAB_WORDS];
+        }
+        return slabs[end >>> SLAB_BITS];
     }
 
     int bytes() {
-        return bytes;
+        return end * Long.BYTES;
     }
 
     @Override
@@ -49,28 +78,27 @@ final class OutputBatch implements ChunkWriter.Contents {
             if (i % FETCHED_TOGETHER == 0) {
                 fetch(i, Math.min(count, i + FETCHED_TOGETHER));
             }
-            int at = (int) (entries[i] & OFFSET_MASK);
-            chunk.add(
-                    entries[i] >>> OFFSET_BITS,
-                    messages.getLong(at),
-                    messages,
-                    at + MESSAGE,
-                    messages.getInt(at + LENGTH));
+            int place = (int) (entries[i] & OFFSET_MASK);
+            long[] slab = slabs[place >>> SLAB_BITS];
+            int at = place & (SLAB_WORDS - 1);
+            long number = slab[at] & (1L << LENGTH_SHIFT) - 1;
+            chunk.add(entries[i] >>> OFFSET_BITS, number, slab, at + 1, (int) (slab[at] >>> LENGTH_SHIFT));
         }
         long total = sum;
         count = 0;
-        bytes = 0;
+        end = 0;
         sum = 0;
         return total;
     }
 
     /** In sorted order each message is a wait for memory. These waits overlap; those of a copy would not. */
     private void fetch(int from, int to) {
-        byte[] all = messages.byteArray();
-        int loaded = 0;
+        long loaded = 0;
         for (int i = from; i < to; i++) {
-            int at = (int) (entries[i] & OFFSET_MASK);
-            loaded += all[at] + all[Math.min(at + USUAL_BYTES, bytes - 1)];
+            int place = (int) (entries[i] & OFFSET_MASK);
+            long[] slab = slabs[place >>> SLAB_BITS];
+            int at = place & (SLAB_WORDS - 1);
+            loaded += slab[at] + slab[at + WORDS_PER_LINE] + slab[at + 2 * WORDS_PER_LINE];
         }
         fetchedSum = loaded;
     }

@@ -38,9 +38,9 @@ class ArchiveFaultTest {
     @Test
     void aMessageDamagedInMemoryIsNeverArchivedAndFencesItsReplica() throws Exception {
         venue.produce(RESPONSE, TRADER, 100);
-        ExpandableArrayBuffer batch = (ExpandableArrayBuffer) field(
-                field(field(venue.snapshotters[0].writer, "privateOutput"), "filling"), "messages");
-        batch.putByte(50, (byte) (batch.getByte(50) ^ 0x10));
+        long[][] batch =
+                (long[][]) field(field(field(venue.snapshotters[0].writer, "privateOutput"), "filling"), "slabs");
+        batch[0][6] ^= 0x10;
         venue.cut();
         venue.kill(1);
 
