@@ -2,6 +2,7 @@ package meridian.replica.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -46,21 +47,33 @@ class PagePackingTest {
         assertThat(new ChunkReader().countMessages(file)).isEqualTo(30_000);
     }
 
+    /** LZ4 has several ways to say the same list of streams. */
     @Test
-    void damageToAnyByteOfAFileIsFound() throws IOException {
+    void damageToAnyByteOfAFileIsFoundOrChangesNothing() throws IOException {
         addAtRandom(4, 10);
         Path file = directory.resolve("chunk");
         new ChunkWriter().write(file, Stamp.EMPTY, batch);
         byte[] sound = Files.readAllBytes(file);
+        List<Object> contents = contentsOf(file);
 
         for (int at = 0; at < sound.length; at++) {
             byte[] damaged = sound.clone();
             damaged[at] ^= 0x40;
             Files.write(file, damaged);
-            assertThatThrownBy(() -> new ChunkReader().verify(file))
-                    .as("byte %d", at)
-                    .isInstanceOf(IOException.class);
+            if (catchThrowable(() -> new ChunkReader().verify(file)) instanceof IOException) {
+                continue;
+            }
+            assertThat(contentsOf(file)).as("byte %d", at).isEqualTo(contents);
         }
+    }
+
+    private List<Object> contentsOf(Path file) throws IOException {
+        List<Object> contents =
+                new ArrayList<>(List.of(new ChunkReader().stampOf(file), new ChunkReader().streamsIn(file)));
+        for (long stream : added.keySet()) {
+            contents.add(read(file, stream));
+        }
+        return contents;
     }
 
     /** Such a page has a true checksum, and the words that went into it were sound. */
