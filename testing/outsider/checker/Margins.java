@@ -16,15 +16,16 @@ final class Margins {
         long sequence() { return Bytes.i64(message, 0); }
     }
 
-    private record Order(int book, int side, long price, long total, long open, long reservedMark) {
+    private record Order(int book, int side, long price, long total, long open, long reservedMark, boolean reduceOnly) {
+        Order with(long newTotal, long newOpen) { return new Order(book, side, price, newTotal, newOpen, reservedMark, reduceOnly); }
         long hold() { return Math.abs(price - reservedMark) * open * Market.MULTIPLIER + price * open * Market.MULTIPLIER * Market.TAKER_BPS / 10_000; }
     }
 
     private static final class Account {
         /** By session and order reference. */
         final Map<List<Long>, Order> orders = new HashMap<>();
-        /** By book and side. */
-        final long[][] open = new long[2][3];
+        /** By book and side: of all orders, and of those that are reduce-only. */
+        final long[][] open = new long[2][3], reducing = new long[2][3];
         long distressedSince, lastTraded;
     }
 
@@ -64,6 +65,7 @@ final class Margins {
         List<Event> record = events.subList(first, applied);
         for (Event event : record) if (Bytes.template(event.message) == Bytes.FILLED && Bytes.i64(event.message, 24) != 0) of(event.session).lastTraded = sequence;
         record.forEach(this::judge);
+        if (market.closes) judgeReductions(record);
         record.forEach(this::apply);
     }
 
@@ -72,7 +74,7 @@ final class Margins {
         switch (Bytes.template(message)) {
             case Bytes.UPDATE -> accounts.forEach((id, account) -> watch(id, account, Bytes.i64(message, 8)));
             case Bytes.ACCEPTED -> judgeOrder(event, true);
-            case Bytes.REJECTED -> { if (List.of(INSUFFICIENT_MARGIN, Gates.NO_PRICE_QUORUM, Gates.NO_RISK_REPLICA).contains(Bytes.u8(message, 24))) judgeOrder(event, false); }
+            case Bytes.REJECTED -> { if (List.of(INSUFFICIENT_MARGIN, Bytes.WOULD_NOT_REDUCE, Gates.NO_PRICE_QUORUM, Gates.NO_RISK_REPLICA).contains(Bytes.u8(message, 24))) judgeOrder(event, false); }
             case Bytes.LIQUIDATED -> { if (Bytes.i64(message, 26) != 0) judgeLiquidation(event); }
             case Bytes.CANCELLED -> { if (Bytes.u8(message, 40) == FOR_A_LIQUIDATION) judgeLiquidation(event); }
             default -> { }
@@ -96,13 +98,33 @@ final class Margins {
         if (of(event.session).lastTraded != event.sequence() && equity(event.session) >= required(event.session, false)) report("healthy-liquidated", event);
     }
 
+    private byte[] request(int session, long clientId) { return checker.tape.bytes(checker.sessions.all[session].contents.get(clientId)); }
+
+    /** No fill of a reduce-only order may open or enlarge a position. */
+    private void judgeReductions(List<Event> record) {
+        Map<List<Integer>, Long> sizes = new HashMap<>();
+        for (Event fill : record.stream().filter(event -> Bytes.template(event.message) == Bytes.FILLED).sorted(Comparator.comparingLong(event -> Bytes.i64(event.message, 32))).toList()) {
+            int book = Bytes.i16(fill.message, 40);
+            long ref = Bytes.i64(fill.message, 24), change = Bytes.i64(fill.message, 52) * (Bytes.u8(fill.message, 42) == BUY ? 1 : -1);
+            long size = position(fill.session, book)[0] + sizes.merge(List.of(Market.account(fill.session), book), change, Long::sum);
+            if (ref == 0 || !Bytes.isReduceOnly(request(fill.session, ref))) continue;
+            checker.findings.count("fills of reduce-only orders", 1);
+            if (Long.signum(size) == Long.signum(change)) report("wrong-close", fill);
+        }
+    }
+
     private void judgeOrder(Event event, boolean accepted) {
         int id = event.session;
-        byte[] request = checker.tape.bytes(checker.sessions.all[id].contents.get(Bytes.i64(event.message, 16)));
+        byte[] request = request(id, Bytes.i64(event.message, 16));
         if (Bytes.template(request) != Bytes.NEW) return;
-        Order order = order(Bytes.i16(request, 16), Bytes.u8(request, 18), Bytes.i64(request, 23), Bytes.i64(request, 31), Bytes.i64(request, 31));
+        Order order = order(Bytes.i16(request, 16), Bytes.u8(request, 18), Bytes.i64(request, 23), Bytes.i64(request, 31), Bytes.i64(request, 31), Bytes.isReduceOnly(request));
         long[] open = of(id).open[place(order.book)];
-        long size = position(id, order.book)[0], opposite = Math.max(0, order.side == BUY ? -size : size), counted = open[order.side] + order.open <= opposite ? 0 : order.open;
+        long size = position(id, order.book)[0], opposite = Math.max(0, order.side == BUY ? -size : size);
+        long counted = open[order.side] - of(id).reducing[place(order.book)][order.side] + order.open <= opposite ? 0 : order.open;
+        boolean mayRest = Bytes.u8(request, 20) == GOOD_TILL_CANCEL || Bytes.u8(request, 20) == POST_ONLY;
+        boolean wouldNotReduce = order.reduceOnly && (mayRest ? open[order.side] : 0) + order.open > opposite;
+        if (wouldNotReduce != (!accepted && Bytes.u8(event.message, 24) == Bytes.WOULD_NOT_REDUCE)) report("wrong-close", event);
+        if (wouldNotReduce) return;
         if (accepted || Bytes.u8(event.message, 24) != INSUFFICIENT_MARGIN) {
             checker.gates.judge(order.book, counted == 0, event.message);
             if (!accepted) return;
@@ -110,7 +132,6 @@ final class Margins {
         open[order.side] += counted;
         boolean covered = equity(id) - order.hold() >= required(id, true);
         open[order.side] -= counted;
-        boolean mayRest = Bytes.u8(request, 20) == GOOD_TILL_CANCEL || Bytes.u8(request, 20) == POST_ONLY;
         boolean mayClose = counted == 0 && order.hold() <= margin(order.book, order.open, Market.MAINTENANCE_BPS) && equity(id) - (mayRest ? order.hold() : 0) >= required(id, false);
         checker.findings.count(accepted ? "orders with enough margin" : "orders without", 1);
         // Cover does not help a closing order while an index is not trusted, which is not followed here.
@@ -127,26 +148,28 @@ final class Margins {
         int template = Bytes.template(message);
         if (template == Bytes.UPDATE) marks[place(Bytes.i16(message, 16))] = Bytes.i64(message, 36);
         if (template == Bytes.ACCEPTED)
-            put(event.session, Bytes.i64(message, 16), order(Bytes.i16(message, 24), Bytes.u8(message, 26), Bytes.i64(message, 27), Bytes.i64(message, 35), Bytes.i64(message, 35)));
+            put(event.session, Bytes.i64(message, 16), order(Bytes.i16(message, 24), Bytes.u8(message, 26), Bytes.i64(message, 27), Bytes.i64(message, 35), Bytes.i64(message, 35),
+                    Bytes.isReduceOnly(request(event.session, Bytes.i64(message, 16)))));
         if (template != Bytes.FILLED && template != Bytes.CANCELLED && template != Bytes.REPLACED) return;
         long ref = Bytes.i64(message, 24);
         Order old = of(event.session).orders.get(List.of((long) event.session, ref));
         if (old == null) {
             if (ref != 0) report("wrong-margin", event);
-        } else if (template != Bytes.REPLACED) put(event.session, ref, new Order(old.book, old.side, old.price, old.total, template == Bytes.FILLED ? Bytes.i64(message, 60) : 0, old.reservedMark));
+        } else if (template != Bytes.REPLACED) put(event.session, ref, old.with(old.total, template == Bytes.FILLED ? Bytes.i64(message, 60) : 0));
         else if (Bytes.i64(message, 32) == old.price && Bytes.i64(message, 40) < old.total)
-            put(event.session, ref, new Order(old.book, old.side, old.price, Bytes.i64(message, 40), Bytes.i64(message, 48), old.reservedMark));
-        else put(event.session, ref, order(old.book, old.side, Bytes.i64(message, 32), Bytes.i64(message, 40), Bytes.i64(message, 48)));
+            put(event.session, ref, old.with(Bytes.i64(message, 40), Bytes.i64(message, 48)));
+        else put(event.session, ref, order(old.book, old.side, Bytes.i64(message, 32), Bytes.i64(message, 40), Bytes.i64(message, 48), old.reduceOnly));
     }
 
-    private Order order(int book, int side, long price, long total, long open) {
-        return new Order(book, side, price, total, open, side == BUY ? Math.min(price, mark(book)) : Math.max(price, mark(book)));
+    private Order order(int book, int side, long price, long total, long open, boolean reduceOnly) {
+        return new Order(book, side, price, total, open, side == BUY ? Math.min(price, mark(book)) : Math.max(price, mark(book)), reduceOnly);
     }
 
     private void put(int session, long ref, Order order) {
         Account account = of(session);
         Order old = order.open == 0 ? account.orders.remove(List.of((long) session, ref)) : account.orders.put(List.of((long) session, ref), order);
         account.open[place(order.book)][order.side] += order.open - (old == null ? 0 : old.open);
+        if (order.reduceOnly) account.reducing[place(order.book)][order.side] += order.open - (old == null ? 0 : old.open);
         ledger.of(session).holds[Market.MARGIN] += order.hold() - (old == null ? 0 : old.hold());
     }
 
