@@ -51,5 +51,5 @@ is usual only for the short chunk at a snapshot. A snapshot is cut to size; one 
 **Bounds.** A file is created only if there is no spare, so a stream's spares do not raise its greatest size; it just stays there. With less room on the disk than 16 such
 files, or with a second link to the file, it is deleted as before.
 
-**Not tested** at the time: a real power cut ([since done](../docs/faults.md#on-dd5c784-at-the-full-rate)). `SegmentReuseTest` mixes old and new pages of a file, but nothing checks the order of fsyncs and renames.
+**Not tested** at the time: a real power cut ([since done](382-faults-of-the-first-design.md#on-dd5c784-at-the-full-rate)). `SegmentReuseTest` mixes old and new pages of a file, but nothing checks the order of fsyncs and renames.
 The simulation reuses segments and snapshots, but its archive never fills, so only unit tests and the runs above reuse chunks.

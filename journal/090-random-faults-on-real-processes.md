@@ -24,4 +24,4 @@ whatever came before, so the patience is capped, and forgotten early as well. (0
 **Our own mistake.** Once we started a second series on two machines before the first had ended, and each deleted the other's
 files. 31 runs failed, most within seconds. Those seeds passed when they had a machine to themselves.
 
-[docs/faults.md](../docs/faults.md) has the count of runs.
+[382](382-faults-of-the-first-design.md) has the count of runs.

@@ -2,7 +2,7 @@
 
 **Problem.** On one machine a partition is a flag in a process, every disk is the same disk, and a kill leaves the page
 cache. We ran the venue on 22 virtual machines, with the checker on, and made the faults from outside.
-[docs/faults.md](../docs/faults.md) has the machines and the results. These are the failures.
+[382](382-faults-of-the-first-design.md) has the machines and the results. These are the failures.
 
 **Who says that there was no quorum?** The harness could ask the nodes, but then a venue that stalled for no reason would
 excuse itself. So whoever makes a fault writes the times down (`--outages`), and everything else is held to 2 s. That is

@@ -1,6 +1,6 @@
 # 092: A crowded gateway reads its sessions in turns
 
-**Problem.** Three fault tests had failed (091, `docs/faults.md`): the backlog of an outage, quiet sessions under overload, and
+**Problem.** Three fault tests had failed (091, [382](382-faults-of-the-first-design.md)): the backlog of an outage, quiet sessions under overload, and
 one slow gateway. The last two now have stepped tests in `OverloadTest`, which failed first.
 
 | Cause | How we knew | Now |

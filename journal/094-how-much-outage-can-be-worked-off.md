@@ -1,7 +1,7 @@
 # 094: How much outage can be worked off, and a sequencer that was ready too soon
 
 **Problem.** After a loss of quorum at peak, outcomes came late (092). We wanted the highest rate at which they do not, and the cause of a stall of
-up to 1.4 s after a power loss, with the sequencers all saying that they were ready. [docs/faults.md](../docs/faults.md) has the five new runs.
+up to 1.4 s after a power loss, with the sequencers all saying that they were ready. [382](382-faults-of-the-first-design.md) has the five new runs.
 
 **No one rate is safe.** Afterwards the stream ran at 600,000 to 900,000 records a second, and the slowest gateway fell up to 700,000 behind it. At
 150,000 a second, a partition that cost 3.5 s passed. One that cost 4.8 s, because the machines' links were slow to return, did not. In all four

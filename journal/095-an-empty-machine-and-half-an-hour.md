@@ -1,6 +1,6 @@
 # 095: An empty machine, half an hour, and an installation
 
-These had been reasoned about, or tried only on one machine (084). [docs/faults.md](../docs/faults.md) has the figures. Here is what they taught us.
+These had been reasoned about, or tried only on one machine (084). [382](382-faults-of-the-first-design.md) has the figures. Here is what they taught us.
 
 **An empty machine waits for the whole retained stream.** One replica had loaded a fresh snapshot after 6 s, and then sat for minutes. Its relay fills its log
 in order, and began 208 million records before that snapshot. One relay got 85 MB/s. The other got 19, with the sender's socket full, which is barely

@@ -1,7 +1,7 @@
 # 096: At full scale, overload feeds itself
 
 **Wrong guess.** The core had become a third cheaper, so we expected saturation to move from 500,000 a second to about 750,000. It stayed near
-465,000, and beyond it the venue did worse than before. [docs/faults.md](../docs/faults.md) has the three new runs. Journal 097 found the cause, which is not the one guessed below. The earlier ramp, with 24 gateways of one desk:
+465,000, and beyond it the venue did worse than before. [382](382-faults-of-the-first-design.md) has the three new runs. Journal 097 found the cause, which is not the one guessed below. The earlier ramp, with 24 gateways of one desk:
 
 | Offered a second, for 6 s each | Answered | p50, ms | p99, ms | Leader's cores | Leader sends, MB/s |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** Gateways now take an outage's backlog in the order that it was sent, and under overload wait for the slowest of them. Both changes answer
 failures on separate machines (094, 096), so we went back there with `1c433f6`. We made five runs, and later a sixth, all with the checker.
-[docs/faults.md](../docs/faults.md) has their figures.
+[382](382-faults-of-the-first-design.md) has their figures.
 
 **The machines.** Three sequencers and three witnesses had 4 cores each. Ten gateways of two desks, two machines for feeds and snapshots, the benchmark, and 13 for
 the load had 8. Five of the gateways' machines lost 7 to 24% of their time to the host in at least one overload. We left them in.

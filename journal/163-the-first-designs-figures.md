@@ -67,7 +67,7 @@ worst second's is 13 to 54 ms, where it was 24 to 75 before sequencers [rehearse
 
 ![Latency against load](../docs/performance/load.svg)
 
-The solid lines are X, from three different runs. The dashed ones are the ramp with 48 replicas in [faults.md](../docs/faults.md#scale), which saturated near 465,000 a second.
+The solid lines are X, from three different runs. The dashed ones are the ramp with 48 replicas in [382](382-faults-of-the-first-design.md#scale), which saturated near 465,000 a second.
 With 21 replicas a later build answered 718,000, rejections included. **The goal of a million is missed.**
 
 ## Average load, and a sell-off
@@ -175,7 +175,7 @@ takes 50 bytes a message.
 | Old garbage | 1 or 2 MB a minute in a gateway, far less elsewhere | It is collected at 0.2 to 0.25 GB. The one such pause that we saw took 71 ms |
 | A fence | 0.4 GB until the evidence is saved | It is given back, in a pause of 180 to 250 ms |
 
-The [half hour](../docs/faults.md#half-an-hour) has not been run again since. While only prices tick, a compact witness used 6 to 7% of a processor on a very busy machine, and a risk
+The [half hour](382-faults-of-the-first-design.md#half-an-hour) has not been run again since. While only prices tick, a compact witness used 6 to 7% of a processor on a very busy machine, and a risk
 replica 4.5% ([journal/164](164-a-replicas-threads.md)).
 
 Not measured: peak with TLS. We have not looked into why a switch of rules costs some 30 ms; compiled code being thrown away is our guess.

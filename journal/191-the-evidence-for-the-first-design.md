@@ -61,12 +61,12 @@ Nothing makes it read the old segments that it damages. All of that rests on the
 - *At peak*, which the audit does not reach: on one machine at 300,000 a second, `97b1985` passed `failover.toml` in three runs of
   three, with a worst wait of 452 ms, and `upgrade.toml` with 485. On a second, slower machine `dd5c784` passed `peak.toml` three times of three, but
   later, when that machine could not carry the rate, [**failed `failover.toml` three times of three**](163-the-first-designs-figures.md#faults-at-peak), as did the build before.
-- *After a loss of quorum* the backlog is due within 2 s. [300,000 a second has passed on fast machines](../docs/faults.md#on-dd5c784-at-the-full-rate), and on slower ones only 150,000.
+- *After a loss of quorum* the backlog is due within 2 s. [300,000 a second has passed on fast machines](382-faults-of-the-first-design.md#on-dd5c784-at-the-full-rate), and on slower ones only 150,000.
   Those runs did not count late rejections. After 10 s without sequencers the promise [**does not hold** even at 30,000 a second](149-checking-0-2-0-under-faults.md#the-backlog-after-an-outage)
   on machines of four cores, where the backlog takes about 3 s.
-- *Under sustained overload* the promise **does not hold**. Gateways go at the pace of the slowest, and in [a minute of it](../docs/faults.md#overload-since-gateways-wait-for-each-other)
+- *Under sustained overload* the promise **does not hold**. Gateways go at the pace of the slowest, and in [a minute of it](382-faults-of-the-first-design.md#overload-since-gateways-wait-for-each-other)
   every request got its outcome, but floods waited up to 77 s. Quiet sessions waited up to 2.2 s at 900,000 a second, and up to 28 s at 1,400,000,
-  which saturated the network too. In [a larger run](../docs/faults.md#scale) before gateways kept together, 10,000 sessions fell behind the output archive and
+  which saturated the network too. In [a larger run](382-faults-of-the-first-design.md#scale) before gateways kept together, 10,000 sessions fell behind the output archive and
   were told that their outcomes were gone. That run has not been repeated.
 
 ## What the review found
@@ -77,7 +77,7 @@ Nothing makes it read the old segments that it damages. All of that rests on the
 | A witness that was cut off said that it was ready, so a roll could stop a second one and halt all output | Fixed, with a test that failed first (`journal/111`). It takes 2 s to notice |
 | A replaced sequencer that came back could form **a second majority** with a peer that had the old cluster file | Fixed, with a test that failed first (`journal/015`) |
 | The mark `raft-lost` was not forced to disk | Fixed. No test can show it without a power cut |
-| Under overload a busy price feed took all the room at its desk, so **the traders beside it got no turn**. Quiet ones waited 13.8 s of a 15 s test | Fixed, with a test that failed first (`ConvoyTest`). The runs in [faults.md](../docs/faults.md) are from before |
+| Under overload a busy price feed took all the room at its desk, so **the traders beside it got no turn**. Quiet ones waited 13.8 s of a 15 s test | Fixed, with a test that failed first (`ConvoyTest`). The runs in [382](382-faults-of-the-first-design.md) are from before |
 | A file is shrunk before its deletion is forced to disk. Without a journal, a power cut can bring its name back on a shortened file | Left. It was no longer needed, and counts as damaged: a Raft segment is set aside, and the rest fail their checksums. By reading only |
 | A relay that got from its neighbour what the sequencers had dropped heard no more from them for 200,000 records. It was ready, but **a fault of the neighbour stopped the venue**, for 2.3 s in chaos seed 107 | Fixed, with a test that failed first (`RelayFaultTest`, `journal/118`). The seed now passes, but meets the bug only if segments happen to end so. Nothing reports a relay that lacks a majority |
 | The scratch nodes of a warm-up offered `/fault` to anybody on the machine | Fixed (`LiveNodeTest`) |
@@ -142,5 +142,5 @@ first; `TwinWatchTest` has that case. Its two cases for witnesses were only read
 
 Later readiness is correct, but an outage with restarts is excused until the nodes are ready. So the replay, which takes up to 1.4 s (`journal/017`), no
 longer counts against the two seconds, and no client is answered sooner for it. **Counts of late outcomes after a power loss cannot be compared across
-those two commits**; compare [the worst wait, outage included](../docs/faults.md#repeated-on-the-newest-builds). No check holds an outage's length to a limit.
+those two commits**; compare [the worst wait, outage included](382-faults-of-the-first-design.md#repeated-on-the-newest-builds). No check holds an outage's length to a limit.
 A failover that leaves a majority unhurt is excused nothing.

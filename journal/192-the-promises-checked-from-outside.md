@@ -9,7 +9,7 @@ library. The new acts showed O1, D14, D15 and R8 before their fixes had landed. 
 
 **Outcome.** In no run that was judged was anything lost, repeated, reordered or altered. Five new bugs were found, all of them about time: P9 by a check that was put back, and P10 to P13 by these runs. All but P11 have been fixed. P14 was an error of a check.
 Of the older bugs, P3, P5 and C2 still showed, each on full processors.
-[guarantees.md](../docs/guarantees.md#the-latest-results) has each promise's latest result.
+[383](383-results-of-the-promises-before-0-3-0.md#at-release-020) has each promise's latest result.
 
 ## Every run
 

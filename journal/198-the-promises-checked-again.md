@@ -14,7 +14,7 @@ More fixes followed. Somebody who wrote none of them was to hold what clients sa
 | P22 | A session that kept its window waited 2.03 s | Open, although its likely cause has been mended |
 
 Of the older bugs, P3 and P5 still showed. Under P3 the standbys made the calm worse on full processors.
-[guarantees.md](../docs/guarantees.md#the-latest-results) has each promise's latest result.
+[383](383-results-of-the-promises-before-0-3-0.md#at-release-020) has each promise's latest result.
 
 ## The earlier changes to the outsider
 

@@ -107,7 +107,7 @@ With run 219 that makes 145 rounds of random faults on the last code.
 
 - **The first reproductions,** but for P1 to P6, ran at cdc5d8a with two processors each. Of 97, 86 said that their bug was gone. F11, F14 and S9 could not set their scenes, and said "gone" at 700d11f with eight processors.
   The other eight said [what they did before](201-margin-feeds-and-foreign-disks.md#the-first-reproductions): O7, O10 and O14 are present, and R8, R10, R14, R15 and D17 have no scene.
-- **Chaos:** [97 of 100 schedules passed](../docs/faults.md#random-schedules).
+- **Chaos:** [97 of 100 schedules passed](382-faults-of-the-first-design.md#random-schedules).
 - **The simulation** passed 10,000 seeds at 700d11f. **The search for theft** found nothing in 100 million steps and 400 sieges at cdc5d8a, whose rules are the last.
 - **The README's two commands** worked in a fresh clone.
 

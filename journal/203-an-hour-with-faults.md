@@ -2,7 +2,7 @@
 
 **Problem.** No run had lasted over half an hour, and promise 55, that disks and memory stay within their bounds, had never been checked on this design.
 
-**The run.** `./meridian bench workloads/soak.toml --set OUTPUT_ARCHIVE_MB=1024`, at 2ed4b923: 6,000 sessions, 20,000 requests a second and 23 faults. That is half the rate of [the earlier half hour](../docs/faults.md#half-an-hour), and a tenth of its sessions.
+**The run.** `./meridian bench workloads/soak.toml --set OUTPUT_ARCHIVE_MB=1024`, at 2ed4b923: 6,000 sessions, 20,000 requests a second and 23 faults. That is half the rate of [the earlier half hour](382-faults-of-the-first-design.md#half-an-hour), and a tenth of its sessions.
 It had 7 of a machine's 32 processors, and other work kept the load average between 60 and 160.
 
 **Outcome.** All 72 million requests had an outcome, and the checker found nothing wrong or lost. Through the first 22 faults nobody waited as much as a second.

@@ -1,9 +1,9 @@
-# Faults: what was tried, and what happened
+# 382: Faults of the first design
 
-The runs on this page are of the first design, in which gateways held clients' sockets and ran the core. [guarantees.md](guarantees.md) and
-[performance.md](performance.md) have those of the present one.
+These runs are of the first design, in which gateways held clients' sockets and ran the core. [guarantees.md](../docs/guarantees.md) and
+[performance.md](../docs/performance.md) have those of the present one.
 
-Every run here had the [checker](checker.md) on, unless it says otherwise. **No run that it judged lost or altered anything that had been answered,
+Every run here had the [checker](../docs/checker.md) on, unless it says otherwise. **No run that it judged lost or altered anything that had been answered,
 repeated an order, or showed a client a wrong byte.** The two-second promise mostly held through single faults at peak. It did not always hold after a loss of quorum, behind
 a gateway that was short of processor time, or under overload. **On an older build, two minutes of overload at full scale made 10,000 sessions give up, without
 the outcomes of orders that had executed.** `journal/090` to `099`, `102`, `108` and `118` have each failure, with its cause and fix where we have them.
@@ -29,7 +29,7 @@ with a round trip of 1 to 2 ms, and cost them processor time. Some lost three of
 | `dd5c784`, dropping history | 101 to 108 | **107 failed**: 1,026 late outcomes, because a wiped relay depended on the other (`journal/118`) |
 | `97b1985`, with that fixed | 1 to 100 | **All passed**, with 4.2 million requests |
 | `97b1985`, dropping history | 101 to 108 | **All passed** |
-| `55eb72d`, which also judges late rejections and lag | 1 to 100; 101 to 108 dropping history; 201 to 220 with two desks | **25, 54, 58, 103 and 209 failed**: the drop copy client waited 2 s for a silent replica ([journal/149](../journal/149-checking-0-2-0-under-faults.md)) |
+| `55eb72d`, which also judges late rejections and lag | 1 to 100; 101 to 108 dropping history; 201 to 220 with two desks | **25, 54, 58, 103 and 209 failed**: the drop copy client waited 2 s for a silent replica ([journal/149](149-checking-0-2-0-under-faults.md)) |
 | With that fixed | The same | **All 128 passed** |
 | `cdc5d8a3` for 1 to 52 and `700d11f2` for the rest, on four processors of a busy machine | 1 to 100 | **1, 6 and 16 failed**: after every node had been killed, the venue took 20 s to return, where 15 are allowed. Nothing was wrong or lost |
 | `700d11f2`, on eight | 1, 6 and 16 | Passed, in 8 s each |
@@ -38,15 +38,15 @@ The usual runs are too short to drop history, and so to reuse a stream file. The
 --set SNAPSHOT_EVERY_MESSAGES=4000 --set ENTRY_INTERVAL_US=700`, and on `dd5c784` each reused at least nine. The runs on `97b1985` shared one machine,
 three at a time on 8 cores each.
 
-Time without a quorum [is excused](harness.md). Counting it, 38 of the hundred on `97b1985` had a wait of over 2 s, and the longest was 12.8 s.
+Time without a quorum [is excused](../docs/harness.md). Counting it, 38 of the hundred on `97b1985` had a wait of over 2 s, and the longest was 12.8 s.
 
-The [simulation](simulation.md) passed seeds 1 to 10,008 on `0041083` and 1 to 10,000 on `ac6a12e`, `dd5c784` and `97b1985`, and the odd ones with two desks as well.
+The [simulation](../docs/simulation.md) passed seeds 1 to 10,008 on `0041083` and 1 to 10,000 on `ac6a12e`, `dd5c784` and `97b1985`, and the odd ones with two desks as well.
 
 ## On separate machines
 
 The venue had 22 machines of 4 or 8 cores: one for each sequencer, witness and gateway (12 of them), and two for feeds and
 snapshots. Thirteen more made the load: the traffic of `workloads/peak.toml`, **300,000 requests a second** from 60,000
-sessions, on a million resting orders. Without faults, p50 was 12 ms and p99 28 ms. [harness.md](harness.md) says how to run
+sessions, on a million resting orders. Without faults, p50 was 12 ms and p99 28 ms. [harness.md](../docs/harness.md) says how to run
 against such a cluster. The faults were made by the machines' host or kernel, not by Meridian's own hooks.
 
 | Fault | Worst wait, ms, in each run | |
@@ -125,10 +125,10 @@ The same layout and the same schedule, now with Raft segments reused. These mach
 | 300,000, even traffic | The leader is cut off; hands over; loses power; is killed | None | 778 ms | **Passed** |
 
 **We credit the pass at 300,000 to the machines, not to the build, so the earlier failures are still an open fault.** Nothing in the handling of a backlog had changed but the window at a new leader, and on one machine
-an outage of 4 s at that rate [still fails](../journal/102-a-slow-gateway-going-first.md) on late outcomes. A venue keeps the two seconds after an outage only if it can apply the whole backlog in that time.
+an outage of 4 s at that rate [still fails](102-a-slow-gateway-going-first.md) on late outcomes. A venue keeps the two seconds after an outage only if it can apply the whole backlog in that time.
 
 A small venue with segments of 1 MB was reusing every kind of file, on six machines at 8,000 a second (`a445f98`). All its sequencers lost power six times, and a snapshotter
-with its relay three times. It passed, and no node reported damage. So did `97b1985`, through a partition, two such power losses, one of the snapshotter and a killed leader. These machines keep a direct write without its fsync, so these runs do not show that fsync for a reused Raft segment. [A trace of system calls](guarantees.md#the-promises) does.
+with its relay three times. It passed, and no node reported damage. So did `97b1985`, through a partition, two such power losses, one of the snapshotter and a killed leader. These machines keep a direct write without its fsync, so these runs do not show that fsync for a reused Raft segment. [A trace of system calls](../docs/guarantees.md#the-promises) does.
 
 ## Overload
 
@@ -166,7 +166,7 @@ first four stretches. Retention was 20 million messages, and the archive 1 GB. *
 | snapshotter | 1,059 | 1,147 | 1,158 | 1,169 | 1,167 |
 
 The p99 does not drift, and disks level off. **Memory is not flat:** a replica gained about 3 MB a minute, and a snapshotter 9.
-[journal/027](../journal/027-where-the-memory-goes.md) has the causes, and what has changed since.
+[journal/027](027-where-the-memory-goes.md) has the causes, and what has changed since.
 
 ## Idle damage
 
