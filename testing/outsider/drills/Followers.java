@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
 import meridian.client.marketdata.MarketDataClient;
@@ -29,7 +31,7 @@ import quickfix.SessionSettings;
 import quickfix.ThreadedSocketInitiator;
 
 /**
- * One reader of each kind: Followers FEEDS CLEARING TRADER=PASSWORD and three times ENGINE=PASSWORD.
+ * Readers of every kind: Followers FEEDS CLEARING NAME=SESSION=PASSWORD...
  * Each prints "NAME data VENUE_MILLIS NUMBER" for what it is given, and "NAME told TEXT" for a refusal. It judges nothing.
  */
 public final class Followers {
@@ -39,32 +41,39 @@ public final class Followers {
 
     public static void main(String[] arguments) throws Exception {
         List<InetSocketAddress> feeds = addresses(arguments[0]), clearing = addresses(arguments[1]);
-        String[] trader = arguments[2].split("="), firm = arguments[5].split("=");
-        stockEngine("quickfixj", clearing, arguments[3].split("="), false);
-        stockEngine("quickfixj-789", clearing, arguments[4].split("="), true);
-        new Thread(() -> plainSubscriber("named", feeds, trader, true)).start();
-        new Thread(() -> plainSubscriber("nameless", feeds, trader, false)).start();
         NettyClientNetwork network = new NettyClientNetwork();
-        DropCopyClient dropCopy = new DropCopyClient(network, Clock.SYSTEM, clearing, Integer.parseInt(firm[0]), firm[1], 1, new DropCopyListener() {
+        List<LongConsumer> clients = new ArrayList<>();
+        for (String reader : List.of(arguments).subList(2, arguments.length)) {
+            String name = reader.split("=", 2)[0];
+            String[] login = reader.split("=", 2)[1].split("=", 2);
+            switch (name) {
+                case "quickfixj", "quickfixj-789" -> stockEngine(name, clearing, login, name.endsWith("789"));
+                case "named", "nameless" -> new Thread(() -> plainSubscriber(name, feeds, login, name.equals("named"))).start();
+                case "library-fix" -> clients.add(dropCopy(network, clearing, login)::doWork);
+                default -> clients.add(subscriber(network, feeds, login, BookView.valueOf(name.substring("library-".length())))::doWork);
+            }
+        }
+        while (true) {
+            clients.forEach(client -> client.accept(System.nanoTime()));
+            network.poll(10_000_000);
+        }
+    }
+
+    private static DropCopyClient dropCopy(NettyClientNetwork network, List<InetSocketAddress> clearing, String[] login) {
+        return new DropCopyClient(network, Clock.SYSTEM, clearing, Integer.parseInt(login[0]), login[1], 1, new DropCopyListener() {
             @Override
             public void onFill(long number, DirectBuffer fill, int offset, int length) { data("library-fix", fill.getLong(offset + 16), 0); }
 
             @Override
             public void onFailed(String reason) { told("library-fix", reason); }
         });
-        List<MarketDataClient> subscribers = List.of(BookView.Orders, BookView.Levels, BookView.Conflated).stream().map(view -> subscriber(network, feeds, trader, view)).toList();
-        while (true) {
-            dropCopy.doWork(System.nanoTime());
-            subscribers.forEach(subscriber -> subscriber.doWork(System.nanoTime()));
-            network.poll(10_000_000);
-        }
     }
 
     private static List<InetSocketAddress> addresses(String list) {
         return Arrays.stream(list.split(",", -1)).map(address -> address.split(":", 2)).map(parts -> new InetSocketAddress(parts[0], Integer.parseInt(parts[1]))).toList();
     }
 
-    private static void data(String name, long venueNanos, long number) { System.out.println(name + " data " + venueNanos / 1_000_000 + " " + number); }
+    private static void data(String name, long venueNanos, Object number) { System.out.println(name + " data " + venueNanos / 1_000_000 + " " + number); }
     private static void told(String name, String text) { System.out.println(name + " told " + text); }
 
     private static MarketDataClient subscriber(NettyClientNetwork network, List<InetSocketAddress> feeds, String[] login, BookView view) {
@@ -149,7 +158,7 @@ public final class Followers {
 
             @Override
             public void fromApp(Message report, SessionID session) throws FieldNotFound {
-                data(name, report.getUtcTimeStamp(60).toInstant(ZoneOffset.UTC).toEpochMilli() * 1_000_000, Long.parseLong(report.getString(198)));
+                data(name, report.getUtcTimeStamp(60).toInstant(ZoneOffset.UTC).toEpochMilli() * 1_000_000, report.getOptionalString(198).orElse("0") + " " + report.getOptionalString(17).orElse("-"));
             }
         }, new MemoryStoreFactory(), settings, null, new DefaultMessageFactory()).start();
     }

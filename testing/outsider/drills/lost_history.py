@@ -11,14 +11,14 @@ import signal
 import sys
 import time
 
-from readers import READERS, causes, follow, is_whole, lines, newest
+from readers import READERS, causes, follow, is_whole, lines, newest, open_sessions
 from venue import Venue, drill, expect, within
 
 
 def main(venue: Venue, only_sequencers: bool) -> None:
     venue.up("--traders")
-    follow(venue, "prompt", 30)
-    away = follow(venue, "away", 33)
+    follow(venue, "prompt", open_sessions(venue, 30))
+    away = follow(venue, "away", open_sessions(venue, 33))
     readers = [(group, reader) for group in ("prompt", "away") for reader in READERS]
     if not within(60, lambda: all(newest(venue, *reader) for reader in readers)):
         raise RuntimeError(f"some readers have had nothing: see {venue.work}")
@@ -29,7 +29,7 @@ def main(venue: Venue, only_sequencers: bool) -> None:
     restarted = time.time()
     within(40, lambda: all(newest(venue, *reader) > restarted + 5 for reader in readers))
     for reader in readers:
-        expect(is_whole(venue, *reader) and newest(venue, *reader) > restarted and not causes(venue, *reader), f"{reader} goes on without a gap after a restart")
+        expect(is_whole(venue, *reader) and newest(venue, *reader) > restarted and not causes(venue, *reader), f"{reader} has no gap after a restart")
 
     away.send_signal(signal.SIGSTOP)
     if only_sequencers:

@@ -14,7 +14,7 @@ import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
-from readers import READERS, causes, follow, is_whole, newest
+from readers import READERS, causes, follow, is_whole, newest, open_sessions
 from venue import Venue, drill, expect, within
 
 SHIPPED = Path("deploy/prometheus")
@@ -81,15 +81,17 @@ def fill(venue: Venue, filler: Path, level: int) -> float:
 def main(venue: Venue) -> None:
     venue.up("--traders")
     watch(venue)
-    follow(venue, "readers", 30)
+    follow(venue, "readers", open_sessions(venue, 30))
     venue("order", "buy", "0.5", "BTC-PERP")
     time.sleep(30)
     expect(not paged, "a healthy venue pages nobody", list(paged))
 
     feeds = json.loads((venue.directory / "run/index-feed.json").read_text())["pid"]
     os.kill(feeds, signal.SIGSTOP)
-    expect_page("NoPriceQuorum", time.monotonic())
+    stopped = time.monotonic()
+    time.sleep(8)
     expect_only_closing(venue, "NoPriceQuorum")
+    expect_page("NoPriceQuorum", stopped)
     os.kill(feeds, signal.SIGCONT)
     expect_open(venue)
 

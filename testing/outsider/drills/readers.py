@@ -14,13 +14,19 @@ MAVEN = Path.home() / ".m2/repository/org"
 JARS = [*MAVEN.glob("quickfixj/quickfixj-*/*/*.jar"), *MAVEN.glob("apache/mina/mina-core/*/*.jar")]
 
 
-def follow(venue: Venue, group: str, first_engine: int) -> subprocess.Popen[bytes]:
-    engines = range(first_engine, first_engine + 3)
-    for engine in engines:
+def open_sessions(venue: Venue, first_engine: int) -> dict[str, int]:
+    """Gives each FIX engine a session of the example's firm. Subscribers share a trader's."""
+    engines = dict(zip(READERS, range(first_engine, first_engine + 3)))
+    for engine in engines.values():
         venue("open-clearing-session", engine, "--firm", 3)
-    return venue.start(group, "java", "--add-opens", "java.base/jdk.internal.misc=ALL-UNNAMED", "-cp", ":".join(map(str, [*JARS, "dist/latest/lib/*"])),
-                       Path(__file__).with_name("Followers.java"), *(",".join(venue.addresses[kind]) for kind in ("feeds", "clearing")),
-                       *(f"{session}={venue.password(session)}" for session in (11, *engines)))
+    return dict.fromkeys(READERS, 11) | engines
+
+
+def follow(venue: Venue, group: str, sessions: dict[str, int], release: Path = Path()) -> subprocess.Popen[bytes]:
+    class_path = ":".join(map(str, [*JARS, release / "dist/latest/lib/*"]))
+    return venue.start(group, "java", "--add-opens", "java.base/jdk.internal.misc=ALL-UNNAMED", "-cp", class_path, Path(__file__).with_name("Followers.java"),
+                       *(",".join(venue.addresses[kind]) for kind in ("feeds", "clearing")),
+                       *(f"{reader}={session}={venue.password(session)}" for reader, session in sessions.items()))
 
 
 def lines(venue: Venue, group: str, reader: str, kind: str) -> list[str]:

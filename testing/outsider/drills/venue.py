@@ -35,11 +35,12 @@ def within(seconds: float, condition: Callable[[], object]) -> bool:
 class Venue:
     def __init__(self, work: Path) -> None:
         self.work, self.directory = work, work / "disk/venue"
+        self.launcher = Path("meridian").resolve()
         self.addresses: dict[str, list[str]] = {}
         self.helpers: list[subprocess.Popen[bytes]] = []
 
     def attempt(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        command = ["./meridian", *map(str, arguments), "-c", str(self.directory)]
+        command = [str(self.launcher), *map(str, arguments), "-c", str(self.directory)]
         return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def __call__(self, *arguments: object) -> str:

@@ -5,36 +5,16 @@ Its books and trades are held against the venue's own feed, which is read from n
 from __future__ import annotations
 
 import json
-import socket
-import struct
 import time
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+from soup import TRADE, Change, read_feed
 from venue import Venue, drill, expect, within
 
-TRADE, LEVEL_CHANGES, PRICE_PLACES, QUANTITY_PLACES = 153, (151, 152, 153), 2, 8
+PRICE_PLACES, QUANTITY_PLACES = 2, 8
 Book = dict[tuple[int, int], int]
-
-
-def read_feed(venue: Venue, until_millis: int) -> list[tuple[int, ...]]:
-    """Template, time, number, side, price, quantity, level's quantity and execution ID of each change of a level."""
-    host, port = venue.addresses["feeds"][0].split(":")
-    changes: list[tuple[int, ...]] = []
-    with socket.create_connection((host, int(port)), 20) as connection:
-        def send(packet: bytes) -> None:
-            connection.sendall(struct.pack(">H", len(packet)) + packet)
-
-        send(f"L{11:<6}{venue.password(11):<10}{0:>30}".encode())
-        incoming = connection.makefile("rb")
-        while not changes or changes[-1][1] // 10**6 <= until_millis:
-            packet = incoming.read(struct.unpack(">H", incoming.read(2))[0])
-            if packet[:1] == b"A":
-                send(b"U" + struct.pack("<HHHHhBq", 11, 200, 7, 2, 1, 1, 1))
-            elif packet[:1] == b"S" and (template := struct.unpack_from("<H", packet, 3)[0]) in LEVEL_CHANGES:
-                changes.append((template, *struct.unpack_from("<8xq2xq8xBqqqq", packet + bytes(8), 9)))
-    return changes
 
 
 def integer(decimal: str, places: int) -> int:
@@ -46,7 +26,7 @@ def changed(book: Book, levels: dict[str, Any]) -> Book:
     return {level: size for level, size in (book | news).items() if size}
 
 
-def judge(events: list[dict[str, Any]], feed: list[tuple[int, ...]]) -> None:
+def judge(events: list[dict[str, Any]], feed: list[Change]) -> None:
     claims: list[tuple[int, Book]] = []
     runs: list[list[tuple[int, ...]]] = [[]]
     book: Book = {}
@@ -64,12 +44,12 @@ def judge(events: list[dict[str, Any]], feed: list[tuple[int, ...]]) -> None:
                          for trade in body["data"]]
     book, applied, wrong = {}, 0, 0
     for number, claim in sorted(claims, key=lambda each: each[0]):
-        while applied < len(feed) and feed[applied][2] <= number:
-            book[feed[applied][3], feed[applied][4]] = feed[applied][6]
+        while applied < len(feed) and feed[applied].number <= number:
+            book[feed[applied].side, feed[applied].price] = feed[applied].level
             applied += 1
         wrong += claim != {level: size for level, size in book.items() if size}
     expect(claims and not wrong, "every book is the feed's at its number", f"{wrong} of {len(claims)} are not")
-    trades = [(nanos // 10**6, side, price, size) for template, nanos, _, side, price, size, _, _ in feed if template == TRADE]
+    trades = [(change.nanos // 10**6, change.side, change.price, change.quantity) for change in feed if change.template == TRADE]
     whole = [any(trades[at:at + len(run)] == run for at, trade in enumerate(trades) if trade == run[0]) for run in runs if run]
     expect(whole and all(whole), "each connection has every trade once, in order", [len(run) for run in runs if run])
 
@@ -101,7 +81,7 @@ def main(venue: Venue) -> None:
     reopened = time.time()
     expect(within(30, lambda: has_trades(reopened)), "trades come again")
     watcher.kill()
-    judge(events(), read_feed(venue, int(time.time() * 1000)))
+    judge(events(), read_feed(venue, 1, time.time()))
 
 
 if __name__ == "__main__":

@@ -36,9 +36,9 @@ class Database:
         """Each of the server's processes leads a group of its own, so they are found as its children."""
         assert self.process
         self.process.send_signal(signal.SIGSTOP)
-        for pid in *Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text().split(), self.process.pid:
+        for pid in *map(int, Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text().split()), self.process.pid:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(int(pid), number)
+                os.kill(pid, number)
 
     def kill(self) -> None:
         assert self.process

@@ -1,4 +1,5 @@
 """The history's node and its database fail, which no client may notice. These acts need sql=1."""
+# mypy: allow-untyped-decorators
 
 import signal
 from typing import Any

@@ -1,4 +1,5 @@
 """A core that throws on one order, and the way on with a mended binary (docs/runbooks/poisoned-record.md)."""
+# mypy: allow-untyped-decorators
 
 import re
 import shutil
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from acts import act, roll_to
+
 from cluster import await_that
 
 SOURCE = Path("core/exchange/src/main/java/meridian/core/trading/OrderEntry.java")
