@@ -46,7 +46,9 @@ public final class SteadyClients {
             System.exit(1);
         });
         Path file = Path.of(arguments[0]);
-        String inTheOldForm = Files.readString(file).replaceAll("(?m)^cluster_id.*$", "");
+        String inTheOldForm = Files.readString(file)
+                .replaceAll("(?m)^cluster_id.*$", "")
+                .replace("[\"history\"]", "[\"relay\"]");
         cluster = ClusterFile.read(Files.writeString(file.resolveSibling("for-old-clients.toml"), inTheOldForm));
         passwords = Passwords.beside(Path.of(arguments[0]));
         List<Trader> traders = List.of(new Trader(8), new Trader(9));

@@ -13,9 +13,11 @@ import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
+import meridian.operator.upgrade.Maintenance;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
@@ -101,29 +103,39 @@ class ReleaseUpgradeTest {
     private void expectNoDispute() throws IOException {
         for (NodeConfig node : cluster.config().nodes()) {
             assertThat(Files.readString(cluster.process(node.name()).log()))
-                    .doesNotContain(": fence: ", "copies_differ", "sequencer_dissent");
+                    .doesNotContain(": fence: ", "copies_differ", "sequencer_dissent", ": diverged: ");
         }
     }
 
     private void start(Path directory) throws IOException {
-        String named = System.getProperty("upgrade.new");
+        older = Distribution.named(System.getProperty("upgrade.old", "current"));
         if (newerHome == null) {
-            newerHome = named == null ? OldCluster.builtBy("../../testing/upgrade/next-version") : Path.of(named);
+            newerHome = newerRelease();
         }
         newer = Distribution.at(newerHome);
-        older = Distribution.named(System.getProperty("upgrade.old", "current"));
         version = newer.newestClusterVersion();
         assertThat(older.newestClusterVersion())
                 .as("the older release's cluster version")
                 .isEqualTo(version - 1);
 
         Launch launch = Launch.supervised().with(older);
-        ClusterLayout layout = Layout.COMPACT.withTwoFrontEnds(directory).withKeys();
+        ClusterLayout layout = Layout.COMPACT
+                .withTwoFrontEnds(directory)
+                .nodes(NodeRole.HISTORY, 1)
+                .withKeys();
         cluster = LocalCluster.create(layout, node -> IN_FULL ? launch : launch.withFlags("-XX:TieredStopAtLevel=1"));
         outside = new OldCluster(directory);
         cluster.form(Set.of());
         cluster.awaitReady(PATIENCE);
         ExampleVenue.seed(cluster.venue());
+    }
+
+    /** A checkout that has no new cluster version yet is given one. */
+    private Path newerRelease() throws IOException {
+        String named = System.getProperty("upgrade.new");
+        boolean isNewer =
+                named != null && Distribution.named(named).newestClusterVersion() > older.newestClusterVersion();
+        return isNewer ? Path.of(named) : OldCluster.builtBy("../../testing/upgrade/next-version");
     }
 
     @AfterEach
@@ -175,13 +187,14 @@ class ReleaseUpgradeTest {
     }
 
     private void roll(Distribution target) {
-        assertThat(new RollingUpgrade(cluster, target, line -> {}).run())
+        assertThat(new RollingUpgrade(cluster, target, System.out::println).run())
                 .isEqualTo(cluster.config().nodes().size());
     }
 
     /** Much quicker than a roll, and the older release has only the files to go by. */
     private void restartAllOn(Distribution target) {
-        meridian("snapshot");
+        Maintenance maintenance = new Maintenance(cluster.cluster(), PATIENCE);
+        maintenance.awaitHistoryThrough(maintenance.takeSnapshot());
         cluster.stop();
         cluster.config().nodes().forEach(node -> cluster.start(node.name(), target));
         cluster.awaitReady(PATIENCE);

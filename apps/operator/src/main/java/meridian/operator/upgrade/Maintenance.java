@@ -203,6 +203,17 @@ public record Maintenance(Cluster cluster, Duration patience) {
         return newestSnapshot();
     }
 
+    /** A history node starts from a snapshot that its database has reached, which may therefore be an older one than replicas start from. */
+    public void awaitHistoryThrough(long sequence) {
+        Await.until(
+                "the history to reach " + sequence,
+                patience,
+                () -> cluster.statuses(cluster.config().nodes(NodeRole.HISTORY)).stream()
+                        .filter(history -> history.ready() && history.sequence() < sequence)
+                        .map(history -> history.name() + " is at " + history.sequence())
+                        .findFirst());
+    }
+
     /** The newest snapshot that any running snapshotter has written since it started, or 0. */
     public long newestSnapshot() {
         return cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER)).stream()

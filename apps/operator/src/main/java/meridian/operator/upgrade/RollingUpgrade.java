@@ -139,6 +139,9 @@ public final class RollingUpgrade {
             progress.accept("Taking a snapshot after the last switch, at " + lastSwitch);
             snapshotRequestedAt = maintenance.takeSnapshot();
         }
+        if (lastSwitch > 0) {
+            maintenance.awaitHistoryThrough(maintenance.newestSnapshot());
+        }
     }
 
     /** Returns how many it restarted. One that has the build already, and merely was not ready, is only awaited. */
