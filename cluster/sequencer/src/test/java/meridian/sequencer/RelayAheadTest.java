@@ -94,6 +94,7 @@ class RelayAheadTest {
             cluster.trade(100);
             awaitRelay(cluster, lagging);
             lagging.isolate(true);
+            Cluster.pause(1_200); // It gives up its links, so that no block waits in them for its return.
             tradeAndCrashAll(cluster, relay);
             lagging.isolate(false);
             for (String member : members) {

@@ -1,13 +1,10 @@
 package meridian.sequencer.raft;
 
-import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.sequencer.rejoin.Position;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -18,19 +15,19 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
  * own thread, which saves every order a hand-off and lets the applier go back and read them again.
  */
 final class Hooks extends BaseStateMachine {
-    private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
-    private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
-
-    private final Runnable onRoleChange;
-    private final Runnable onApplied;
+    private final Runnable onProgress;
+    private final Runnable onCommit;
     private final Consumer<Throwable> onLogFailure;
+    private volatile LogKeeper keeper = LogKeeper.NONE;
     private volatile SnapshotInfo snapshot;
-    private volatile Thread logThread;
-    private volatile SlowLane.Task beforeFlush = () -> {};
 
-    Hooks(Position checkpoint, Runnable onRoleChange, Runnable onApplied, Consumer<Throwable> onLogFailure) {
-        this.onRoleChange = onRoleChange;
-        this.onApplied = onApplied;
+    /**
+     * @param onProgress called on any thread when the member's role has changed, or a leader has more on disk
+     * @param onCommit called on the thread that finds more entries committed
+     */
+    Hooks(Position checkpoint, Runnable onProgress, Runnable onCommit, Consumer<Throwable> onLogFailure) {
+        this.onProgress = onProgress;
+        this.onCommit = onCommit;
         this.onLogFailure = onLogFailure;
         if (!checkpoint.equals(Position.NONE)) {
             onCheckpoint(checkpoint);
@@ -38,29 +35,34 @@ final class Hooks extends BaseStateMachine {
         }
     }
 
+    /** To be called before the server starts. */
+    Hooks keptBy(LogKeeper logKeeper) {
+        keeper = logKeeper;
+        return this;
+    }
+
+    LogKeeper keeper() {
+        return keeper;
+    }
+
     void onCheckpoint(Position checkpoint) {
         snapshot = new FileListSnapshotInfo(List.of(), Protos.termIndex(checkpoint));
     }
 
-    /** It runs on the log's thread, and if it fails, so does the log. */
-    void beforeFlush(SlowLane.Task task) {
-        beforeFlush = task;
+    long checkpointIndex() {
+        return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
     }
 
-    /** Whether a thread that has written entries is still running. */
-    boolean logThreadIsAlive() {
-        return logThread != null && logThread.isAlive();
+    void onProgress() {
+        onProgress.run();
     }
 
-    @Override
-    public CompletableFuture<Void> flush(long logIndex) {
-        logThread = Thread.currentThread();
-        try {
-            beforeFlush.run();
-            return READY;
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+    void onCommit() {
+        onCommit.run();
+    }
+
+    void onLogFailure(Throwable cause) {
+        onLogFailure.accept(cause);
     }
 
     @Override
@@ -69,25 +71,12 @@ final class Hooks extends BaseStateMachine {
     }
 
     @Override
-    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
-        LogEntryProto entry = transaction.getLogEntry();
-        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        onApplied.run();
-        return APPLIED;
-    }
-
-    @Override
     public void notifyLeaderReady() {
-        onRoleChange.run();
+        onProgress();
     }
 
     @Override
     public void notifyNotLeader(Collection<TransactionContext> pending) {
-        onRoleChange.run();
-    }
-
-    @Override
-    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-        onLogFailure.accept(cause);
+        onProgress();
     }
 }

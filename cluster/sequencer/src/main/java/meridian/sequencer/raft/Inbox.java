@@ -37,24 +37,21 @@ final class Inbox {
     private final RaftMember member;
     private final Peers peers;
     private final RejoinGuard guard;
-    private final Runnable onCommit;
 
     /** Completes when every append so far is on disk. Used by one lane at a time. */
     private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
 
-    private RatisServer writer;
     private Link leaderLink;
     private long leaderMessages;
     private long appendedNanos;
 
-    Inbox(Node node, RaftMember member, Peers peers, RejoinGuard guard, Runnable onCommit) {
+    Inbox(Node node, RaftMember member, Peers peers, RejoinGuard guard) {
         clock = node.clock();
         patienceNanos = TimeUnit.MILLISECONDS.toNanos(RatisSettings.shortestTimerMillis(node));
         appendedNanos = clock.nanoTime() - patienceNanos;
         this.member = member;
         this.peers = peers;
         this.guard = guard;
-        this.onCommit = onCommit;
         handle(RaftAppendDecoder.TEMPLATE_ID, this::onAppend);
         handle(OneShortDecoder.TEMPLATE_ID, this::onOneShort);
         handle(RaftVoteWantedDecoder.TEMPLATE_ID, this::onVote);
@@ -104,14 +101,9 @@ final class Inbox {
     }
 
     private void append(RatisServer ratis, Link link, PeerFrame frame, AppendEntriesRequestProto request) {
-        if (ratis != writer) { // A closed server never finishes the appends that it had queued.
-            writer = ratis;
-            written = CompletableFuture.completedFuture(null);
-        }
-        long committedBefore = ratis.committedIndex();
         CompletableFuture<AppendEntriesReplyProto> answer = ratis.append(request);
         if (request.getEntriesCount() > 0) {
-            // Ratis acknowledges a resent entry at once if it is in memory, whether or not it is on disk yet.
+            // An answer frees the leader's window for all that it sent before, so none may overtake another.
             answer = answer.thenCombine(written, (reply, earlier) -> limitToDisk(reply, ratis));
             written = answer.exceptionally(failure -> null);
         } else if (written.isDone() && request.hasPreviousLog()) {
@@ -129,9 +121,6 @@ final class Inbox {
             if (reply.getResult() == AppendResult.SUCCESS) {
                 ratis.onWritten(request.getLeaderTerm(), reply.getMatchIndex());
             }
-            if (ratis.committedIndex() > committedBefore) {
-                onCommit.run();
-            }
             reply(link, frame, reply);
         });
     }
@@ -139,8 +128,8 @@ final class Inbox {
     private void onOneShort(Link link, PeerFrame frame) {
         RatisServer ratis = member.server();
         OneShortDecoder entry = frame.as(new OneShortDecoder());
-        if (ratis != null && ratis.onOneShort(entry.term(), entry.index())) {
-            onCommit.run();
+        if (ratis != null) {
+            ratis.onOneShort(entry.term(), entry.index());
         }
     }
 

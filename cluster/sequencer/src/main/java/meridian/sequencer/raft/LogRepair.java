@@ -10,10 +10,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.platform.Node;
-import meridian.sequencer.raft.RaftFiles.Segment;
 
 /**
- * Reads the log before Ratis does, which would cut it at the first bad entry and leave no sign of what followed. Keeps
+ * Checks every entry before the log is opened. Keeps
  * all that can still be used, and marks the member as having lost data before it changes anything. Blocks on the disk.
  */
 final class LogRepair {
@@ -42,12 +41,12 @@ final class LogRepair {
 
     /** Returns the index of the last entry kept. */
     private long keepUsableSegments(long syncedIndex) throws IOException {
-        List<Segment> segments = files.segments();
-        List<Segment> kept = new ArrayList<>();
+        List<SegmentName> segments = files.segments();
+        List<SegmentName> kept = new ArrayList<>();
         long endIndex = checkpointIndex;
         for (int i = 0; i < segments.size(); i++) {
-            Segment segment = segments.get(i);
-            Segment next = i + 1 < segments.size() ? segments.get(i + 1) : null;
+            SegmentName segment = segments.get(i);
+            SegmentName next = i + 1 < segments.size() ? segments.get(i + 1) : null;
             SegmentScan scan = SegmentScan.of(read(segment));
             endIndex = segment.firstIndex() + scan.entries() - 1;
             kept.add(segment);
@@ -58,8 +57,8 @@ final class LogRepair {
             if (whole && (next == null || next.firstIndex() == endIndex + 1)) {
                 if (segment.isOpen()) {
                     keepOpen(segment, scan);
-                } else if (scan.intactBytes() < contents.limit()) {
-                    cut(segment, scan); // It was closed early. Ratis would read all its zeros, and stop at a bad one.
+                } else if (scan.intactBytes() < contents.limit() && contents.get(scan.intactBytes()) != 0) {
+                    cut(segment, scan); // The damaged zero would be read as another entry's length.
                 }
             } else if (next != null && next.firstIndex() <= checkpointIndex) {
                 report("is damaged after entry " + endIndex + ", which its checkpoint makes up for");
@@ -75,8 +74,8 @@ final class LogRepair {
         return endIndex;
     }
 
-    private void endWith(List<Segment> kept, SegmentScan scanOfLast, long endIndex) throws IOException {
-        Segment last = kept.get(kept.size() - 1);
+    private void endWith(List<SegmentName> kept, SegmentScan scanOfLast, long endIndex) throws IOException {
+        SegmentName last = kept.get(kept.size() - 1);
         if (endIndex < checkpointIndex) {
             setAside(kept);
         } else {
@@ -86,7 +85,7 @@ final class LogRepair {
     }
 
     /** Into one buffer for all, since a new process pays more for fresh memory than for reading. */
-    private ByteBuffer read(Segment segment) throws IOException {
+    private ByteBuffer read(SegmentName segment) throws IOException {
         try (FileChannel file = FileChannel.open(segment.path())) {
             int size = Math.toIntExact(file.size());
             if (contents.capacity() < size) {
@@ -102,7 +101,7 @@ final class LogRepair {
         }
     }
 
-    private static void keepOpen(Segment segment, SegmentScan scan) throws IOException {
+    private static void keepOpen(SegmentName segment, SegmentScan scan) throws IOException {
         if (scan.entries() == 0) {
             Files.delete(segment.path());
             return;
@@ -112,19 +111,19 @@ final class LogRepair {
     }
 
     /** Durably, or the next power cut could mix the old tail with the new. */
-    private static void cut(Segment segment, SegmentScan scan) throws IOException {
+    private static void cut(SegmentName segment, SegmentScan scan) throws IOException {
         try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
             file.truncate(scan.intactBytes()).force(false);
         }
     }
 
-    private void setAside(List<Segment> segments) throws IOException {
-        for (Segment segment : segments) {
+    private void setAside(List<SegmentName> segments) throws IOException {
+        for (SegmentName segment : segments) {
             Files.move(segment.path(), inEvidence(segment));
         }
     }
 
-    private Path inEvidence(Segment segment) throws IOException {
+    private Path inEvidence(SegmentName segment) throws IOException {
         return Files.createDirectories(evidence).resolve(segment.path().getFileName());
     }
 

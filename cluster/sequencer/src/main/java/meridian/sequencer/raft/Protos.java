@@ -64,7 +64,24 @@ final class Protos {
     }
 
     static TermIndex termIndex(Position position) {
-        return TermIndex.valueOf(position.term(), position.index());
+        return termIndex(position.term(), position.index());
+    }
+
+    static TermIndex termIndex(long term, long index) {
+        return new Place(term, index);
+    }
+
+    /** Ratis's own are interned, at the cost of two maps and a weak reference each. */
+    private record Place(long getTerm, long getIndex) implements TermIndex {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof TermIndex that && getTerm == that.getTerm() && getIndex == that.getIndex();
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(getTerm) ^ Long.hashCode(getIndex);
+        }
     }
 
     static PeerFrame frame(MessageEncoderFlyweight kind, MessageLite message) {

@@ -1,23 +1,17 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
@@ -28,9 +22,6 @@ import org.apache.ratis.util.FileUtils;
 
 /** Ratis's directory, for what Ratis will not do to it by itself. Every method blocks on the disk. */
 final class RaftFiles {
-    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
-    private static final String OPEN_PREFIX = "log_inprogress_";
-    private static final long OPEN = Long.MAX_VALUE;
     /** A checkpoint retires four or five segments. */
     private static final int MOST_SPARES = 8;
 
@@ -40,17 +31,6 @@ final class RaftFiles {
     private final Path spent;
     private final SpareFiles spares;
     private final Path lostMark;
-
-    /** What a segment file's name says. */
-    record Segment(Path path, long firstIndex, long lastIndex) {
-        boolean isOpen() {
-            return lastIndex == OPEN;
-        }
-
-        Path pathWhileOpen() {
-            return path.resolveSibling(OPEN_PREFIX + firstIndex);
-        }
-    }
 
     RaftFiles(Node node) throws IOException {
         Path nodeDirectory = node.config().directory();
@@ -90,8 +70,8 @@ final class RaftFiles {
         if (segments().isEmpty() && !Files.exists(current.resolve("raft-meta"))) {
             markLost();
         }
-        // What a killed process wrote may be only in the page cache, and Ratis will take it to be on disk.
-        for (Segment segment : segments()) {
+        // What a killed process wrote may be only in the page cache, and will be taken to be on disk.
+        for (SegmentName segment : segments()) {
             try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
                 file.force(false);
             }
@@ -102,7 +82,7 @@ final class RaftFiles {
      * For a segment whose fsync is not known to have succeeded. When one fails, Linux keeps the pages and marks them clean, so
      * they read back well and a second fsync writes nothing. Only writing them again puts them on the disk.
      */
-    void writeAfresh(Segment segment, ByteBuffer contents) throws IOException {
+    void writeAfresh(SegmentName segment, ByteBuffer contents) throws IOException {
         Path fresh = root.resolveSibling("raft-segment.new");
         try (FileChannel file = FileChannel.open(
                 fresh, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
@@ -117,7 +97,7 @@ final class RaftFiles {
 
     /** Keeps the term and the vote. */
     void discardLog() throws IOException {
-        for (Segment segment : segments()) {
+        for (SegmentName segment : segments()) {
             SharedDisk.delete(segment.path());
         }
     }
@@ -151,12 +131,12 @@ final class RaftFiles {
     }
 
     /**
-     * Ratis deletes segments on the thread that every order waits for. With a second name for each, that costs nothing,
-     * and {@link #retireSpent} does the real work.
+     * The log only takes away the names of segments that it drops. A second name for each keeps its space, for
+     * {@link #retireSpent} to use again or to free slowly.
      */
     void holdSegmentsUpTo(long index) throws IOException {
         Files.createDirectories(spent);
-        for (Segment segment : segments()) {
+        for (SegmentName segment : segments()) {
             Path held = spent.resolve(segment.path().getFileName());
             if (segment.lastIndex() <= index && !Files.exists(held)) {
                 Files.createLink(held, segment.path());
@@ -187,42 +167,20 @@ final class RaftFiles {
         return spares.take().orElseGet(spares::newName);
     }
 
-    /** Puts a spare in the place of a segment that has no entries yet. A crash on the way leaves either. */
-    void replaceEmptySegment(long firstIndex, Path spare) throws IOException {
-        // Under any other name the spare would hide its own entries from the next start, or destroy those that were
-        // there.
-        Path segment = current.resolve(OPEN_PREFIX + firstIndex);
-        if (!isEmptySegment(segment)) {
-            throw new IOException(segment + " is not the empty segment that Ratis should just have opened");
+    /** Durably makes a spare the newest segment. */
+    void placeSpare(Path spare, Path segment) throws IOException {
+        if (Files.exists(segment)) {
+            throw new FileAlreadyExistsException(segment.toString());
         }
         spares.place(spare, segment);
     }
 
-    /** A header, and then a zero where the first entry's length would be. */
-    private static boolean isEmptySegment(Path path) throws IOException {
-        byte[] empty = Arrays.copyOf(SegmentScan.HEADER, SegmentScan.HEADER.length + 1);
-        try (InputStream file = Files.newInputStream(path)) {
-            return Arrays.equals(file.readNBytes(empty.length), empty);
-        } catch (NoSuchFileException e) {
-            return false;
-        }
-    }
-
     /** Oldest first. */
-    List<Segment> segments() throws IOException {
-        List<Segment> segments = new ArrayList<>();
-        for (Path path : list(current)) {
-            Matcher name = SEGMENT.matcher(path.getFileName().toString());
-            if (name.matches()) {
-                long lastIndex = name.group(2) == null ? OPEN : Long.parseLong(name.group(2));
-                segments.add(new Segment(path, Long.parseLong(name.group(1)), lastIndex));
-            }
-        }
-        segments.sort(Comparator.comparingLong(Segment::firstIndex));
-        return segments;
+    List<SegmentName> segments() throws IOException {
+        return SegmentName.listIn(current);
     }
 
-    private static List<Path> list(Path directory) throws IOException {
+    static List<Path> list(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             return List.of();
         }

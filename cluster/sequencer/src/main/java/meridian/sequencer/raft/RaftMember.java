@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
+import meridian.platform.Setting;
 import meridian.protocol.links.RaftTakeOverEncoder;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Stamp;
@@ -39,9 +40,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private final Supplier<? extends Base> base;
     private final Optional<Predicate<ByteBuffer>> remembered;
     private final RaftFiles files;
-    private final OpenSegments segments;
-    private final SyncedMark synced;
-    private final DiskStall stall;
+    private final LogUpkeep upkeep;
     private final SlowLane lane;
     private final SettledLives settledLives;
     private final Sealer sealer;
@@ -55,9 +54,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private volatile boolean markedLost;
     private volatile boolean closed;
     private volatile Stamp stampAtOpening = Stamp.NONE;
-    private volatile long syncedTerm;
     private boolean everOpened;
-    private long announcedIndex;
     private long caughtUpIndex = Long.MAX_VALUE;
     private long markForcedNanos;
     private CompletableFuture<Void> markForced = CompletableFuture.completedFuture(null);
@@ -92,17 +89,20 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         this.base = base;
         this.onCommit = onCommit;
         files = new RaftFiles(node);
-        segments = new OpenSegments(files, RatisSettings.segmentBytes(node), node.background());
-        synced = files.openSyncedMark();
+        upkeep = new LogUpkeep(
+                new Blanks(files, RatisSettings.segmentBytes(node), node.background()),
+                files.openSyncedMark(),
+                guard.memory(),
+                new DiskStall(node.clock()),
+                TimeUnit.MICROSECONDS.toNanos(node.cluster().get(Setting.SPIN_US)));
         markForcedNanos = node.clock().nanoTime();
-        stall = new DiskStall(node.clock());
         lane = new SlowLane(node.background());
         opener = new Opener(
                 node,
                 files,
                 new Transport(node, peers, guard, disk, replication),
-                position -> new Hooks(position, peers::wakeUp, this::onApplied, this::onLogFailure));
-        inbox = new Inbox(node, this, peers, guard, onCommit);
+                position -> new Hooks(position, peers::wakeUp, this::onCommitted, this::onLogFailure).keptBy(upkeep));
+        inbox = new Inbox(node, this, peers, guard);
         settledLives = new SettledLives(node, peers.roll(), lane, guard.memory()::breakSeal);
         sealer = new Sealer(node, guard);
         if (guard.memory().recalled().filter(last -> last.life() != ownLife()).isPresent()) {
@@ -157,12 +157,12 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         if (closed) {
             return;
         }
-        Opener.Opened result = opener.open(base.get(), synced.index());
+        Opener.Opened result = opener.open(base.get(), upkeep.mark().index());
         opened = result.server();
         files.forceDirectories();
         if (old == null
                 && remembered.isPresent()
-                && LogReads.newestInput(opened.log(), remembered.get()).isEmpty()) {
+                && opened.log().newestInput(remembered.get()).isEmpty()) {
             // After a power cut, a busy stream may remember more than the mark does.
             files.markLost();
             node.admin().event("damage", 0, "the Raft log ends at " + opened.last() + ", short of its own stream");
@@ -173,17 +173,11 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         if (!resumes && (!remembers || result.damaged())) {
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
-        RaftLog log = opened.log();
-        stampAtOpening = LogReads.newestInput(log, input -> input.remaining() >= Entry.HEADER_BYTES)
+        stampAtOpening = opened.log()
+                .newestInput(input -> input.remaining() >= Entry.HEADER_BYTES)
                 .map(input -> Stamp.of(new UnsafeBuffer(input, input.position(), input.remaining())))
                 .orElse(Stamp.NONE);
-        syncedTerm = 0;
-        onSynced(opened);
-        RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(result.server(), wakeCommitThread));
-        opened.beforeFlush(() -> {
-            stall.awaitEnd();
-            segments.beforeFlush(log);
-        });
+        upkeep.onSynced(new Position(opened.log().termAt(opened.flushedIndex()), opened.flushedIndex()));
         server = opened;
         peers.wakeUp();
         onCommit.run();
@@ -192,47 +186,20 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     /** Whatever was committed up to a checkpoint is in it. */
     private boolean holdsLastSynced(BootMemory.Promises promises) {
         long index = promises.syncedIndex();
-        long term = LogReads.term(opened.log(), index);
+        long term = opened.log().termAt(index);
         return index <= base.get().position().index() || (term > 0 && promises.syncedEntryIsOf(term));
     }
 
-    private void afterFlush(RatisServer open, Runnable wakeCommitThread) {
-        onSynced(open);
-        if (replication.hasFollowers()) {
+    private void onCommitted() {
+        onCommit.run();
+        if (leads()) {
             peers.wakeUp();
-        } else {
-            wakeCommitThread.run();
-        }
-    }
-
-    private void onSynced(RatisServer open) {
-        long index = open.flushedIndex();
-        // What follows an entry of the present term is of that term too, so an order does not wait for the log's lock
-        // here.
-        if (syncedTerm != open.term() || index < synced.index()) {
-            syncedTerm = LogReads.term(open.log(), index);
-        }
-        guard.memory().onSynced(syncedTerm, index);
-        synced.set(index);
-    }
-
-    /** Otherwise a commit is noticed sooner, on its way to or from the followers. */
-    private void onApplied() {
-        if (leads() && !replication.hasFollowers()) {
-            peers.wakeUp();
-            onCommit.run();
         }
     }
 
     /** Commits what the followers' answers allow. For the consensus thread. */
     public void commit() {
         replication.commit();
-        // Ratis's own thread may have got there first.
-        long committedIndex = replication.hasFollowers() ? committedIndex() : announcedIndex;
-        if (committedIndex > announcedIndex) {
-            announcedIndex = committedIndex;
-            onCommit.run();
-        }
     }
 
     private void onLogFailure(Throwable cause) {
@@ -263,7 +230,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         if (nowNanos - markForcedNanos >= MARK_FORCED_NANOS && markForced.isDone()) {
             markForced.join();
             markForcedNanos = nowNanos;
-            markForced = CompletableFuture.runAsync(synced::force, node.background());
+            markForced = CompletableFuture.runAsync(upkeep.mark()::force, node.background());
         }
         return work;
     }
@@ -390,13 +357,15 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     /** For fault injection: no fsync of the log ends within this time. */
     public void stallDisk(long nanos) {
-        stall.lastFor(nanos);
+        upkeep.stall().lastFor(nanos);
     }
 
     @Override
     public Committed committed(long index) {
         RatisServer open = server;
-        LogEntryProto entry = open == null || index > open.committedIndex() ? null : LogReads.entry(open.log(), index);
+        LogEntryProto entry = open == null || index > open.committedIndex()
+                ? null
+                : open.log().entry(index);
         return entry == null ? null : Committed.of(entry);
     }
 
@@ -426,8 +395,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     @Override
     public void close() throws IOException {
-        stall.lastFor(0);
-        try (segments) {
+        upkeep.stall().lastFor(0);
+        Blanks blanks = upkeep.blanks();
+        try (blanks) {
             closeServer();
         }
     }

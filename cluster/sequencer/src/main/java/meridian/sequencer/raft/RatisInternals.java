@@ -2,52 +2,47 @@ package meridian.sequencer.raft;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import meridian.platform.config.ConfigException;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
+import org.apache.ratis.util.MemoizedSupplier;
 
 /**
- * The places where we reach past Ratis's API. Four change which thread runs a step or what it costs, and {@code journal/137}
- * says why each is needed. Two let a member vote where Raft does and Ratis would not ({@code docs/sequencer.md}). The rest are
+ * The places where we reach past Ratis's API. One gives it our {@link DiskLog}, and three change which thread runs a step; {@code journal/137}
+ * and {@code 350} say why. Two let a member vote where Raft does and Ratis would not ({@code docs/sequencer.md}). The rest are
  * the steps of an {@link Election}.
  */
 final class RatisInternals {
-    /** We also rely on its locks, its file names and its format, which no lookup can check. Read them again before changing this. */
+    /** We also rely on its locks, and on what it asks of a log, which no lookup can check. Read them again before changing this. */
     private static final String VERSION = "3.2.2";
 
     private static final String VERSION_FILE = "/META-INF/maven/org.apache.ratis/ratis-server/pom.properties";
     private static final String IMPL = "org.apache.ratis.server.impl.";
-    private static final String LOG = "org.apache.ratis.server.raftlog.segmented.";
 
     /** How the Ratis on the class path differs from what the lookups below expect. */
     private static final List<String> DIFFERENCES = new ArrayList<>();
 
     private static final Field SERVER_EXECUTOR =
             field(IMPL + "RaftServerImpl", "serverExecutor", ExecutorService.class.getName());
-    private static final Field LOG_WORKER =
-            field(LOG + "SegmentedRaftLog", "fileLogWorker", LOG + "SegmentedRaftLogWorker");
-    private static final Field AFTER_FLUSH =
-            field(LOG + "SegmentedRaftLogWorker", "submitUpdateCommitEvent", Runnable.class.getName());
-    private static final Field OPEN_SEGMENT =
-            field(LOG + "SegmentedRaftLogWorker", "out", LOG + "SegmentedRaftLogOutputStream");
-    private static final Field SEGMENT_BUFFER =
-            field(LOG + "SegmentedRaftLogOutputStream", "out", LOG + "BufferedWriteChannel");
-    private static final Field SEGMENT_FILE =
-            field(LOG + "BufferedWriteChannel", "fileChannel", FileChannel.class.getName());
+    private static final Field LOG = field(IMPL + "ServerState", "log", MemoizedSupplier.class.getName());
+    private static final Method SET_MEMBERS = method(IMPL + "ServerState", "setRaftConf", LogEntryProto.class);
+    private static final Method UPDATE_COMMIT_SOON = method(IMPL + "RaftServerImpl", "submitUpdateCommitEvent");
     private static final Method UPDATE_COMMIT = method(IMPL + "LeaderStateImpl", "updateCommit");
 
     private static final Field STATE = field(IMPL + "RaftServerImpl", "state", IMPL + "ServerState");
@@ -89,25 +84,29 @@ final class RatisInternals {
         });
     }
 
-    /** Replaces what the log's thread does after each fsync, which is to wake the leader's commit thread. */
-    static void afterFlush(RaftLog log, UnaryOperator<Runnable> replacement) {
-        replace(AFTER_FLUSH, read(LOG_WORKER, log), replacement);
+    /** To be called before the server starts, which is when the log is made and opened. */
+    static void useLog(RaftServer.Division division, Supplier<RaftLog> maker) {
+        Object state = read(STATE, division);
+        replace(
+                LOG,
+                state,
+                ownLog -> MemoizedSupplier.valueOf(() -> {
+                    RaftLog log = maker.get();
+                    try {
+                        log.open(log.getSnapshotIndex(), entry -> call(SET_MEMBERS, state, entry));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    return log;
+                }));
     }
 
-    /** The file under the open segment, which there must be. Only for the log's own thread. */
-    static FileChannel segmentFile(RaftLog log) {
-        return (FileChannel) read(SEGMENT_FILE, segmentBuffer(log));
+    /** Has a leader's commit thread count the copies. */
+    static void updateCommitSoon(RaftServer.Division division) {
+        call(UPDATE_COMMIT_SOON, division);
     }
 
-    static void replaceSegmentFile(RaftLog log, FileChannel file) {
-        replace(SEGMENT_FILE, segmentBuffer(log), old -> file);
-    }
-
-    private static Object segmentBuffer(RaftLog log) {
-        return read(SEGMENT_BUFFER, read(OPEN_SEGMENT, read(LOG_WORKER, log)));
-    }
-
-    /** What that commit thread would do. The caller holds the division's lock, as it would. */
+    /** What that thread would do. The caller holds the division's lock, as it would. */
     static void updateCommit(LeaderState leader) {
         call(UPDATE_COMMIT, leader);
     }

@@ -19,11 +19,9 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -33,10 +31,10 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.ServerFactory;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 
 /** One life of a Ratis server, in our terms. Any thread may call. */
@@ -56,7 +54,7 @@ public final class RatisServer implements AutoCloseable {
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final OneShort oneShort = new OneShort();
-    private volatile Position last = Position.NONE;
+    private volatile DiskLog log;
 
     private RatisServer(RaftServer server, RaftGroupId groupId, Hooks hooks) throws IOException {
         this.server = server;
@@ -66,6 +64,23 @@ public final class RatisServer implements AutoCloseable {
         franchise = new Franchise(server, division);
         election = new Election(division, this::last, this::membership);
         RatisInternals.appendOnCallingThread(division);
+        RatisInternals.useLog(division, this::makeLog);
+    }
+
+    private DiskLog makeLog() {
+        log = new DiskLog(
+                division.getMemberId(), division.getRaftStorage(), server.getProperties(), hooks, this::afterSync);
+        return log;
+    }
+
+    /** A leader with followers counts the copies as it feeds them. */
+    private void afterSync() {
+        if (leads()) {
+            hooks.onProgress();
+            if (division.getRaftConf().getCurrentPeers().size() == 1) {
+                RatisInternals.updateCommitSoon(division);
+            }
+        }
     }
 
     static RatisServer start(int self, RaftGroup group, RaftProperties properties, ServerFactory transport, Hooks hooks)
@@ -90,16 +105,12 @@ public final class RatisServer implements AutoCloseable {
         return fresh;
     }
 
-    RaftLog log() {
-        return division.getRaftLog();
-    }
-
-    void beforeFlush(SlowLane.Task task) {
-        hooks.beforeFlush(task);
+    DiskLog log() {
+        return log;
     }
 
     public boolean isAlive() {
-        return division.getInfo().isAlive() && log().isOpened();
+        return division.getInfo().isAlive() && log.isOpened();
     }
 
     public long term() {
@@ -128,30 +139,22 @@ public final class RatisServer implements AutoCloseable {
     }
 
     long committedIndex() {
-        return log().getLastCommittedIndex();
+        return log.getLastCommittedIndex();
     }
 
     public long flushedIndex() {
-        return log().getFlushIndex();
+        return log.getFlushIndex();
     }
 
-    /** Once Ratis has closed the log, which it may do at any moment, this is the last answer again. */
     public Position last() {
-        try {
-            Position logged = Protos.position(log().getLastEntryTermIndex());
-            SnapshotInfo snapshot = hooks.getLatestSnapshot();
-            last = logged.equals(Position.NONE) && snapshot != null ? Protos.position(snapshot.getTermIndex()) : logged;
-        } catch (IllegalStateException e) {
-            if (log().isOpened()) {
-                throw e;
-            }
-        }
-        return last;
+        Position logged = log.last();
+        SnapshotInfo snapshot = hooks.getLatestSnapshot();
+        return logged.equals(Position.NONE) && snapshot != null ? Protos.position(snapshot.getTermIndex()) : logged;
     }
 
     /** An entry as it would be if it were committed; null if the log does not hold it. May read the disk. */
     public Committed asIfCommitted(long index) {
-        LogEntryProto entry = LogReads.entry(log(), index);
+        LogEntryProto entry = log.entry(index);
         return entry == null ? null : Committed.of(entry);
     }
 
@@ -172,32 +175,23 @@ public final class RatisServer implements AutoCloseable {
     }
 
     /**
-     * Straight into the division, since the server's own method would go through a thread pool and wait.
+     * Straight into the log. Submitters number their batches, so Ratis need not track a request or remember its reply.
      *
      * @param handingOver asked under the lock, so that no entry follows the one which a successor is told is the last
      */
     public long propose(long term, byte[] entry, AtomicBoolean handingOver) {
-        RaftClientRequest request = RaftClientRequest.newBuilder()
-                .setClientId(clientId)
-                .setServerId(server.getId())
-                .setGroupId(groupId)
-                .setCallId(calls.incrementAndGet())
-                .setType(RaftClientRequest.writeRequestType())
-                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
-                .build();
+        LogEntryProto.Builder logged = LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder().setLogData(UnsafeByteOperations.unsafeWrap(entry)));
         synchronized (division) {
             if (readyLeaderTerm() != term || handingOver.get()) {
                 return ReplicatedLog.REFUSED;
             }
-            try {
-                // Nothing commits while we hold the lock, so a finished reply is a refusal.
-                boolean refused = ((RaftClientAsynchronousProtocol) division)
-                        .submitClientRequestAsync(request)
-                        .isDone();
-                return refused ? ReplicatedLog.REFUSED : log().getNextIndex() - 1;
-            } catch (IOException closing) {
-                return ReplicatedLog.REFUSED;
-            }
+            long index = log.getNextIndex();
+            return log.appendEntry(logged.setIndex(index).build()).isCompletedExceptionally()
+                    ? ReplicatedLog.REFUSED
+                    : index;
         }
     }
 
@@ -220,22 +214,17 @@ public final class RatisServer implements AutoCloseable {
         }
         LogEntryProto newest = request.getEntries(request.getEntriesCount() - 1);
         if (newest.getIndex() < division.getRaftConf().getLogEntryIndex()
-                && LogReads.term(log(), newest.getIndex()) == newest.getTerm()) {
+                && log.termAt(newest.getIndex()) == newest.getTerm()) {
             throw new IOException("a late copy of the entries up to " + newest.getIndex());
         }
     }
 
-    /** Returns whether that committed anything. */
-    boolean onOneShort(long leaderTerm, long index) {
-        return commit(oneShort.onOneShort(leaderTerm, index));
+    void onOneShort(long leaderTerm, long index) {
+        log.updateCommitIndex(oneShort.onOneShort(leaderTerm, index), leaderTerm, false);
     }
 
     void onWritten(long leaderTerm, long index) {
-        commit(oneShort.onWritten(leaderTerm, index));
-    }
-
-    private boolean commit(long index) {
-        return index > committedIndex() && log().updateCommitIndex(index, term(), false);
+        log.updateCommitIndex(oneShort.onWritten(leaderTerm, index), leaderTerm, false);
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request, boolean hearsALeader) throws IOException {
@@ -307,23 +296,22 @@ public final class RatisServer implements AutoCloseable {
     }
 
     /** Lets go of whole segments up to the index, which a durable checkpoint covers. */
-    void compact(Position checkpoint, long upToIndex) {
+    void compact(Position checkpoint, long upToIndex) throws IOException {
         hooks.onCheckpoint(checkpoint);
-        log().purge(Math.min(upToIndex, division.getInfo().getLastAppliedIndex()))
-                .exceptionally(reportedElsewhere -> null)
-                .join();
+        IOUtils.getFromFuture(
+                log.purge(Math.min(upToIndex, division.getInfo().getLastAppliedIndex())), () -> "compaction");
     }
 
     /**
      * Returns only when this server can no longer touch the log. Ratis's own method returns at once if it has already begun
-     * to close itself, gives up on the log's thread after 3 s, and can deadlock with the thread that evicts its cache.
+     * to close itself.
      */
     @Override
     public void close() throws IOException {
         election.close();
         new Daemons("ratis-close").newThread(this::beginClosing).start();
         long startNanos = System.nanoTime();
-        while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED || hooks.logThreadIsAlive()) {
+        while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED) {
             if (System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(CLOSING_SECONDS)) {
                 throw new IOException("Ratis has not closed its log in " + CLOSING_SECONDS + " s (is the disk stuck?)");
             }

@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.Setting;
-import meridian.platform.disk.SharedDisk;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -14,7 +13,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/** Where we differ from Ratis's defaults, and why. Its fsync on every flush is never touched. */
+/** Where we differ from Ratis's defaults, and why. */
 final class RatisSettings {
     private RatisSettings() {}
 
@@ -36,23 +35,12 @@ final class RatisSettings {
         // A newcomer that is silent for this long is not added.
         RaftServerConfigKeys.setStagingTimeout(properties, millis(10_000));
 
-        // Submitters number their batches, so Ratis need not remember its replies.
-        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1));
         // These would add an entry and an fsync for each commit.
         Log.setLogMetadataEnabled(properties, false);
         // Otherwise a follower does not begin an append before the last one is on disk.
         Log.setAppendEntriesComposeEnabled(properties, false);
-        // Ratis waits for room in this queue while it holds the log's lock, which the thread that empties the queue
-        // needs. So the queue is never full: Replicator and Intake bound what goes in, and neither waits to do so.
-        Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
-        Log.setQueueByteLimit(properties, SizeInBytes.valueOf(Long.MAX_VALUE));
-        // LogRepair has dealt with a torn tail by now. Whatever else Ratis cannot read, it must not pass over.
-        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
 
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes(node)));
-        // An fsync over zeros needs no metadata, but the zeros are written on the same thread.
-        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(SharedDisk.BURST_BYTES));
-        Log.setSegmentCacheNumMax(properties, 2);
         Log.setPurgeGap(properties, 1);
         return properties;
     }

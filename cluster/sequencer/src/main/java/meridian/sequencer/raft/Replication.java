@@ -19,11 +19,6 @@ final class Replication {
     }
 
     /** From any thread. */
-    boolean hasFollowers() {
-        return !replicators.isEmpty();
-    }
-
-    /** From any thread. */
     long oldestWantedIndex() {
         return replicators.stream()
                 .mapToLong(Replicator::oldestWantedIndex)

@@ -49,9 +49,6 @@ final class Replicator extends LogAppenderBase {
     /** How soon a follower that was still writing is probed again. */
     private static final long PROBE_AGAIN_NANOS = 2_000_000;
 
-    /** Older entries may have left Ratis's cache, and the consensus thread must not wait for the disk. */
-    private static final int RECENT_ENTRIES = 16;
-
     private static final long AWAY_MILLIS = 5_000;
 
     /** Empty for a member that the cluster file no longer lists. */
@@ -205,7 +202,8 @@ final class Replicator extends LogAppenderBase {
         if (nextIndex >= endIndex || calls - answeredCall > WINDOW_BYTES) {
             return 0;
         }
-        if (fetch == null && logEndIndex - nextIndex > RECENT_ENTRIES) {
+        if (fetch == null
+                && logEndIndex - nextIndex > LogMemory.RECENT_ENTRIES) { // This thread must not wait for the disk.
             long fromIndex = nextIndex;
             fetch = CompletableFuture.supplyAsync(() -> read(fromIndex, endIndex), node.background());
             fetch.whenComplete((entries, failure) -> peers.wakeUp());
@@ -240,7 +238,7 @@ final class Replicator extends LogAppenderBase {
         int bytes = 0;
         long requestEndIndex = Math.min(endIndex, fromIndex + REQUEST_ENTRIES);
         for (long index = fromIndex; index < requestEndIndex && bytes < REQUEST_BYTES; index++) {
-            LogEntryProto entry = LogReads.entry(getRaftLog(), index);
+            LogEntryProto entry = ((DiskLog) getRaftLog()).entry(index);
             if (entry == null) {
                 break;
             }
@@ -331,10 +329,9 @@ final class Replicator extends LogAppenderBase {
             answeredCall = reply.getIsHearbeat() ? answeredCall : call;
             reachedIndex = Math.max(reachedIndex, reply.getMatchIndex());
         }
-        boolean hasAll = getFollower().updateMatchIndex(reply.getMatchIndex())
-                && reply.getMatchIndex() == getRaftLog().getNextIndex() - 1;
-        // This wakes a thread, and is needed only to go on with a handover or to admit a newcomer.
-        if (hasAll || getLeaderState().isFollowerBootstrapping(getFollower())) {
+        getFollower().updateMatchIndex(reply.getMatchIndex());
+        // This wakes a thread, and is needed only to admit a newcomer.
+        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }

@@ -11,8 +11,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.WireFormat;
 
 /**
- * How much of one of Ratis's segment files is intact, and whether an interrupted write can explain the rest. The file is
- * a header and then entries, each a varint length, that many bytes, and a CRC-32C of both. Ratis writes them over zeros.
+ * How much of a segment file is intact, and whether an interrupted write can explain the rest. The file is
+ * a header and then entries, each a varint length, that many bytes, and a CRC-32C of both. They are written over zeros.
  *
  * <p>A disk writes a sector wholly or not at all, so an entry that was torn has a sector that is still zeros. One that
  * is bad without such a sector was once complete, and may have been acknowledged. Traders choose much of

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RaftFilesTest {
     @Test
-    void aSpareTakesThePlaceOnlyOfAnOpenSegmentWithoutEntries(@TempDir Path directory) throws IOException {
+    void aSpareNeverTakesThePlaceOfASegment(@TempDir Path directory) throws IOException {
         ClusterConfig cluster =
                 new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
         try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1")) {
@@ -24,15 +24,14 @@ class RaftFilesTest {
             Path current = Files.createDirectories(
                     files.root().resolve(files.groupId().getUuid().toString()).resolve("current"));
             Path written = write(current.resolve("log_inprogress_7"), "RaftLog1 and an entry");
-            Path empty = write(current.resolve("log_inprogress_8"), "RaftLog1\0\0\0");
+            Path next = current.resolve("log_inprogress_8");
             Path spare = write(files.takeSpare(), "spare");
 
-            assertThatIOException().isThrownBy(() -> files.replaceEmptySegment(7, spare));
-            assertThatIOException().isThrownBy(() -> files.replaceEmptySegment(9, spare));
-            files.replaceEmptySegment(8, spare);
+            assertThatIOException().isThrownBy(() -> files.placeSpare(spare, written));
+            files.placeSpare(spare, next);
 
             assertThat(written).hasContent("RaftLog1 and an entry");
-            assertThat(empty).hasContent("spare");
+            assertThat(next).hasContent("spare");
             assertThat(files.segments()).hasSize(2);
         }
     }

@@ -25,7 +25,7 @@ class RatisInternalsTest {
     @ParameterizedTest
     @CsvSource({
         "version=3.2.2, version=3.2.3, it is version 3.2.3",
-        "fileLogWorker, diskLogWorker, SegmentedRaftLog has no field fileLogWorker",
+        "serverExecutor, memberExecutor, RaftServerImpl has no field serverExecutor",
         "updateCommit, reviseCommit, LeaderStateImpl has no method updateCommit",
     })
     void anotherRatisIsRefusedBeforeTheLogIsTouched(String name, String newName, String error, @TempDir Path directory)

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
+import meridian.platform.disk.SharedDisk;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BlankSegmentTest {
+class SegmentFileTest {
     private static final int SEGMENT_BYTES = 700_000;
 
     /** Zeros after the last entry are how a torn write is told from damage, so they must be there after every write. */
@@ -25,14 +25,13 @@ class BlankSegmentTest {
         ByteArrayOutputStream written = new ByteArrayOutputStream();
         written.write(SegmentScan.HEADER);
 
-        try (BlankSegment segment = BlankSegment.prepare(path, SEGMENT_BYTES)) {
+        try (SegmentFile segment = SegmentFile.blank(path, SEGMENT_BYTES)) {
             assertHolds(path, written);
             for (int length : new int[] {1, 4087, 4096, 9000, 3, 262_144, 100, 300_000, 5, 200_000, 7}) {
-                ByteBuffer bytes = ByteBuffer.wrap(randomBytes(random, length));
-                while (bytes.hasRemaining()) {
-                    segment.write(bytes);
-                }
-                written.write(bytes.array());
+                byte[] bytes = randomBytes(random, length);
+                segment.append(bytes, length);
+                segment.force();
+                written.write(bytes);
                 assertThat(segment.position()).isEqualTo(written.size());
                 assertHolds(path, written);
             }
@@ -41,7 +40,9 @@ class BlankSegmentTest {
 
     private static void assertHolds(Path path, ByteArrayOutputStream written) throws IOException {
         byte[] file = Files.readAllBytes(path);
-        assertThat(file.length - Math.max(SEGMENT_BYTES, written.size())).isBetween(0, 4095);
+        // Once it has outgrown its blank, it is given zeros a burst at a time.
+        int mostZerosAhead = written.size() <= SEGMENT_BYTES ? 4095 : SharedDisk.BURST_BYTES - 1;
+        assertThat(file.length - Math.max(SEGMENT_BYTES, written.size())).isBetween(0, mostZerosAhead);
         assertThat(Arrays.mismatch(file, Arrays.copyOf(written.toByteArray(), file.length)))
                 .isEqualTo(-1);
     }
