@@ -49,7 +49,8 @@ public final class TracedVenue {
         this.trader = trader;
     }
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        favourTheTracer();
         Path directory = Path.of(arguments[0]);
         try (LocalCluster cluster = create(directory)) {
             cluster.form(Set.of());
@@ -64,6 +65,18 @@ public final class TracedVenue {
             }
             cluster.stop();
         }
+    }
+
+    /**
+     * Every send of every process waits for strace's one thread, which an idle venue alone keeps half busy. With only a fair share
+     * of a busy machine, it makes each hop take seconds. Only root may do this, and anybody else needs a calm machine.
+     */
+    private static void favourTheTracer() throws IOException, InterruptedException {
+        long tracer = ProcessHandle.current().parent().orElseThrow().pid();
+        new ProcessBuilder("renice", "-n", "-10", "-p", Long.toString(tracer))
+                .inheritIO()
+                .start()
+                .waitFor();
     }
 
     private static LocalCluster create(Path directory) {

@@ -31,6 +31,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WarmUpTest {
+    /** With -Dmeridian.timed=true, which is for a run with nothing beside it, clients must be served in a warm-up of this length. */
+    private static final Duration DEFAULT_WARM_UP = Duration.ofMillis(2_500);
+
     @ParameterizedTest
     @EnumSource(names = {"GATEWAY", "MARKETDATA", "DROPCOPY"})
     void aRolesClientsAreServedFromTheScratchVenue(NodeRole role) throws IOException {
@@ -40,7 +43,7 @@ class WarmUpTest {
                 Set.of(role),
                 Roles.factories(Set.of(role)),
                 false,
-                Duration.ofSeconds(30),
+                Boolean.getBoolean("meridian.timed") ? DEFAULT_WARM_UP : Duration.ofSeconds(30),
                 soFar -> soFar.received() > 0);
 
         assertThat(result.received()).isPositive();
