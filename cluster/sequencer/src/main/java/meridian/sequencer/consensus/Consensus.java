@@ -42,10 +42,16 @@ import meridian.stream.block.HistoryEnd;
 public final class Consensus implements Duty {
     private static final long SURVEY_NANOS = 25_000_000;
     private static final long URGENT_SURVEY_NANOS = 2_000_000;
+
+    /** For a venue that is healthy and all but idle. It is well within what {@link LinkWatch} takes for a prompt answer. */
+    private static final long QUIET_SURVEY_NANOS = 75_000_000;
+
+    /** The most entries from one survey to the next that count as idle. Ticks, prices and heartbeats make about three. */
+    private static final long QUIET_ENTRIES = 8;
+
     private static final long FRESH_NANOS = 500_000_000;
 
     private static final long CLOSE_BEHIND_ENTRIES = 16;
-    private static final long IDLE_NANOS = 5_000_000;
 
     private final Node node;
     private final Clock clock;
@@ -68,6 +74,8 @@ public final class Consensus implements Duty {
     private RatisServer surveyedServer;
     private volatile long openedNanos;
     private long surveyedNanos;
+    private long surveyedIndex;
+    private boolean quiet;
     private long auditedIndex = Fingerprints.NO_INDEX;
     private long announcedTerm;
     private volatile boolean betterReached;
@@ -118,7 +126,7 @@ public final class Consensus implements Duty {
         work += raft.replicate(nowNanos);
         intake.report(nowNanos);
         watch.watch(nowNanos);
-        if (nowNanos - surveyedNanos >= (isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : SURVEY_NANOS)) {
+        if (nowNanos - surveyedNanos >= surveyPeriodNanos(nowNanos)) {
             surveyedNanos = nowNanos;
             survey(nowNanos);
         }
@@ -133,7 +141,16 @@ public final class Consensus implements Duty {
     @Override
     public long idleNanos() {
         long nowNanos = clock.nanoTime();
-        return Math.min(intake.idleNanos(nowNanos), isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : IDLE_NANOS);
+        long nanos = Math.max(0, surveyedNanos + surveyPeriodNanos(nowNanos) - nowNanos);
+        nanos = Math.min(nanos, Math.min(watch.idleNanos(nowNanos), raft.idleNanos(nowNanos)));
+        return Math.min(nanos, Math.min(intake.idleNanos(nowNanos), intake.untilDueNanos(nowNanos)));
+    }
+
+    private long surveyPeriodNanos(long nowNanos) {
+        if (isUrgent(nowNanos)) {
+            return URGENT_SURVEY_NANOS;
+        }
+        return quiet ? QUIET_SURVEY_NANOS : SURVEY_NANOS;
     }
 
     private boolean isUrgent(long nowNanos) {
@@ -144,6 +161,7 @@ public final class Consensus implements Duty {
         betterReached = intake.aRoleIsStranded();
         reach = intake.reach();
         RatisServer ratis = raft.server();
+        quiet = false;
         if (ratis != surveyedServer) {
             surveyedServer = ratis;
             openedNanos = nowNanos;
@@ -174,8 +192,20 @@ public final class Consensus implements Duty {
             if (own.is(Flag.LEADS)) {
                 reviewLeadership(ratis, nowNanos);
             }
+            quiet = isQuiet(own);
+            surveyedIndex = own.last().index();
         }
         survey.ask(auditedIndex, nowNanos);
+    }
+
+    private boolean isQuiet(Report own) {
+        return own.is(Flag.TRUSTED)
+                && own.is(Flag.CURRENT)
+                && own.is(Flag.WELL_LINKED)
+                && !own.is(Flag.LEADERLESS)
+                && !own.is(Flag.BETTER_REACHED)
+                && own.last().index() - surveyedIndex <= QUIET_ENTRIES
+                && raft.committedIndex() >= surveyedIndex;
     }
 
     private void reviewLeadership(RatisServer ratis, long nowNanos) {

@@ -22,6 +22,9 @@ final class LeaderWatch {
     /** An attempt that has not raised the term by then was declined. */
     private static final long RETRY_NANOS = 50_000_000;
 
+    /** For this long, a leader that was silent but alive is taken as a sign of a busy machine. */
+    private static final long WARY_NANOS = 10_000_000_000L;
+
     private static final Comparator<Report> FITNESS = Comparator.comparing(Report::last)
             .thenComparing(report -> report.is(Flag.TRUSTED))
             .thenComparing(Report::id, Comparator.reverseOrder());
@@ -31,11 +34,18 @@ final class LeaderWatch {
 
     private long leaderMessages;
     private long heardNanos;
+    private long heardTerm;
+    private long longestSilenceNanos;
+    private long longestSilenceEndedNanos;
     private long watchedNanos;
     private long lostNanos;
     private long stoodAfterTerm = -1;
     private long stoodNanos;
     private boolean logged;
+
+    /** Whether the leader's link has closed since it was last heard. */
+    private boolean hungUp = true;
+
     private volatile boolean leaderless;
 
     LeaderWatch(Candidacy raft, long timeoutNanos, long nowNanos) {
@@ -50,16 +60,44 @@ final class LeaderWatch {
         boolean slept = !leaderless && nowNanos - watchedNanos > timeoutNanos / 2;
         watchedNanos = nowNanos;
         boolean leads = raft.leads();
-        if (leads || slept || raft.leaderMessages() != leaderMessages) {
+        boolean heard = raft.leaderMessages() != leaderMessages;
+        if (heard && !slept && !hungUp && raft.term() == heardTerm) {
+            onSilenceEnded(nowNanos - heardNanos, nowNanos);
+        }
+        if (leads || slept || heard) {
+            heardTerm = raft.term();
+            hungUp = false;
             leaderMessages = raft.leaderMessages();
             heardNanos = nowNanos;
         }
-        boolean lost = !leads && (raft.leaderHungUp() || nowNanos - heardNanos >= timeoutNanos);
+        hungUp |= raft.leaderHungUp();
+        boolean lost = !leads && (raft.leaderHungUp() || nowNanos - heardNanos >= patienceNanos(nowNanos));
         if (lost != leaderless) {
             leaderless = lost;
             lostNanos = nowNanos;
             logged = false;
         }
+    }
+
+    /** One that is longer than any patience was a fault, and says nothing of the machine. */
+    private void onSilenceEnded(long silenceNanos, long nowNanos) {
+        if (silenceNanos < 2 * timeoutNanos && 2 * silenceNanos > patienceNanos(nowNanos)) {
+            longestSilenceNanos = silenceNanos;
+            longestSilenceEndedNanos = nowNanos;
+        }
+    }
+
+    /** Twice the longest silence that a living leader has lately kept, but from one timeout to two. Ratis's timer takes over there. */
+    private long patienceNanos(long nowNanos) {
+        return nowNanos - longestSilenceEndedNanos < WARY_NANOS
+                ? Math.max(timeoutNanos, 2 * Math.min(timeoutNanos, longestSilenceNanos))
+                : timeoutNanos;
+    }
+
+    /** How soon it has to look again, if it hears nothing meanwhile. */
+    long idleNanos(long nowNanos) {
+        long leftNanos = leaderless ? Long.MAX_VALUE : heardNanos + patienceNanos(nowNanos) - nowNanos;
+        return Math.max(0, Math.min(leftNanos, timeoutNanos / 8));
     }
 
     /** From any thread. */

@@ -101,6 +101,19 @@ public final class Intake implements LinkHandler {
         return heldBack ? restOfIntervalNanos(nowNanos) : Long.MAX_VALUE;
     }
 
+    /** How long until a tick or a status is due. */
+    public long untilDueNanos(long nowNanos) {
+        long nanos = Math.max(0, IngressFrames.STATUS_PERIOD_NANOS - Math.abs(nowNanos - announcedNanos));
+        long untilTickNanos = tickedNanos + TICK_NANOS - nowNanos;
+        if (reign != IngressFrames.NO_REIGN && untilTickNanos > 0) {
+            nanos = Math.min(nanos, untilTickNanos);
+        }
+        for (int i = 0; i < submitters.size(); i++) {
+            nanos = Math.min(nanos, submitters.get(i).untilOwedStatusNanos());
+        }
+        return nanos;
+    }
+
     private long restOfIntervalNanos(long nowNanos) {
         return nextBytes > FULL_BYTES ? 0 : Math.max(0, intervalNanos - Math.abs(nowNanos - appendedNanos));
     }

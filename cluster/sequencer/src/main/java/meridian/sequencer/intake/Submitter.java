@@ -111,6 +111,11 @@ final class Submitter {
         return committed != reported && Math.abs(nowNanos - reportedNanos) >= REPORT_NANOS;
     }
 
+    /** At the latest. */
+    long untilOwedStatusNanos() {
+        return committed == reported ? Long.MAX_VALUE : REPORT_NANOS;
+    }
+
     /** Returns the newest committed batch, which is now taken as told. */
     long report(long nowNanos) {
         reported = committed;

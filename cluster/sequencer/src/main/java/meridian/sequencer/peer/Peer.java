@@ -47,6 +47,9 @@ public final class Peer implements LinkHandler {
     private long nowNanos;
     private long heardNanos;
 
+    /** Since the last cycle began, which is long ago if the thread was held up in it. */
+    private boolean justHeard;
+
     /** @param link one link is one life of the peer: it closes them all when it might have forgotten something */
     public record Answer(Link link, PeerFrame frame) {}
 
@@ -114,6 +117,10 @@ public final class Peer implements LinkHandler {
 
     void maintain(long newNowNanos) {
         nowNanos = newNowNanos;
+        if (justHeard) {
+            justHeard = false;
+            heardNanos = nowNanos;
+        }
         if (link == null && nowNanos - heardNanos >= REDIAL_NANOS) {
             link = network.connect(address, Wire.PEER, this);
             heardNanos = nowNanos;
@@ -143,7 +150,7 @@ public final class Peer implements LinkHandler {
     @Override
     public void onOpen(Link opened) {
         if (opened == link) {
-            heardNanos = nowNanos;
+            justHeard = true;
             ownLife = roll.ownLife();
             roll.greeting().numbered(++lastCall).sendOn(link);
         }
@@ -168,7 +175,7 @@ public final class Peer implements LinkHandler {
 
     @Override
     public void onFrame(Link from, DirectBuffer buffer, int offset, int length) {
-        heardNanos = nowNanos;
+        justHeard = true;
         PeerFrame frame = PeerFrame.read(messages, buffer, offset, length);
         if (frame == null || isOutdated()) {
             return;

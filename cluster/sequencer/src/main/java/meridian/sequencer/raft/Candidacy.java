@@ -4,6 +4,8 @@ package meridian.sequencer.raft;
 public interface Candidacy {
     boolean leads();
 
+    long term();
+
     /** Grows with each sign of a leader, or of an election that is about to make one. */
     long leaderMessages();
 

@@ -109,6 +109,10 @@ final class DiskLog extends RaftLogBase {
         }
     }
 
+    boolean hasCommittedIn(long term) {
+        return termAt(getLastCommittedIndex()) == term;
+    }
+
     Position last() {
         return Protos.position(last);
     }

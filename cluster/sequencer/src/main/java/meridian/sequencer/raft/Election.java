@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class Election implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     /** Ratis tells nobody when its timer has run out. That is the slow way to an election in any case. */
-    private static final long LOOK_MILLIS = 10;
+    private static final long LOOK_MILLIS = 50;
+
+    /** A link that stays silent for this many timeouts has been given up anyway. */
+    private static final int MOST_PATIENCE = 8;
 
     private final RaftServer.Division division;
     private final Supplier<Position> last;
@@ -41,10 +44,20 @@ final class Election implements AutoCloseable {
     private final Semaphore urged = new Semaphore(0);
 
     /** One that skips the pre-vote, and waits for the thread. Guarded by the division. */
-    private Round urgedRound;
+    private Ballot urgedBallot;
+
+    /** How many timeouts a round lasts. It doubles with each that runs out, or slow members would never finish one. */
+    private int patience = 1;
 
     /** @param binding false for a pre-vote, which changes nobody's term */
     private record Round(boolean binding, long term, Position last, Membership members) {}
+
+    /** A round whose questions are on their way. */
+    private record Ballot(Round round, CompletionService<Vote> votes, List<Future<Vote>> requests) {
+        void abandon() {
+            requests.forEach(request -> request.cancel(true));
+        }
+    }
 
     private record Vote(int voter, RequestVoteReplyProto reply) {}
 
@@ -69,19 +82,20 @@ final class Election implements AutoCloseable {
 
     /** The caller holds the division's lock, and has just made it a candidate. Its term rises before the old leader can undo that. */
     void standAtOnce() {
-        urgedRound = begin(true);
+        urgedBallot = begin(true);
         urged.release();
     }
 
     private void run() {
         while (division.getInfo().isAlive() && !threads.isShutdown()) {
             try {
-                Round round = nextRound();
-                if (round == null) {
+                Ballot ballot = nextBallot();
+                if (ballot == null) {
+                    patience = 1;
                     urged.tryAcquire(LOOK_MILLIS, TimeUnit.MILLISECONDS);
                 }
-                while (round != null) {
-                    round = conclude(round, canvass(round));
+                while (ballot != null) {
+                    ballot = conclude(ballot.round(), await(ballot));
                 }
             } catch (InterruptedException closed) {
                 return;
@@ -91,29 +105,44 @@ final class Election implements AutoCloseable {
         }
     }
 
-    private Round nextRound() {
+    private Ballot nextBallot() {
         if (!division.getInfo().isCandidate()) {
             return null;
         }
         synchronized (division) {
-            Round waiting = urgedRound;
-            urgedRound = null;
-            return waiting != null && isOpen(waiting) ? waiting : begin(false);
+            Ballot waiting = urgedBallot;
+            urgedBallot = null;
+            return waiting != null && isOpen(waiting.round()) ? waiting : begin(false);
         }
     }
 
-    /** Under the lock. Null if this member is not to stand. */
-    private Round begin(boolean binding) {
+    /**
+     * Under the lock. Null if this member is not to stand. The voters save their votes while it saves its own: until that is done and
+     * the lock is free, it counts no vote and answers nobody.
+     */
+    private Ballot begin(boolean binding) {
         Membership members = membership.get();
-        if (!isCandidate() || !members.voters().contains(self)) {
+        if (!isCandidate() || !members.voters().contains(self) || threads.isShutdown()) {
             return null;
         }
         RatisInternals.beginRound(division, binding);
-        return new Round(binding, division.getInfo().getCurrentTerm(), last.get(), members);
+        Ballot ballot = canvass(new Round(binding, division.getInfo().getCurrentTerm(), last.get(), members));
+        try {
+            if (binding) {
+                RatisInternals.saveVote(division);
+            }
+            return ballot;
+        } catch (RuntimeException e) {
+            ballot.abandon();
+            throw e;
+        }
     }
 
-    /** Returns the round that follows at once, or null. */
-    private Round conclude(Round round, Outcome outcome) {
+    /** Returns the ballot that follows at once, or null. */
+    private Ballot conclude(Round round, Outcome outcome) {
+        if (outcome == Outcome.UNDECIDED) {
+            patience = Math.min(2 * patience, MOST_PATIENCE);
+        }
         if (round.binding()) {
             LOG.info("sequencer {} stood in term {}: {}", self, round.term(), outcome);
         }
@@ -131,16 +160,20 @@ final class Election implements AutoCloseable {
         }
     }
 
-    private Outcome canvass(Round round) throws InterruptedException {
+    private Ballot canvass(Round round) {
         CompletionService<Vote> votes = new ExecutorCompletionService<>(threads);
         List<Future<Vote>> requests = round.members().everybody().stream()
                 .filter(voter -> voter != self)
                 .map(voter -> votes.submit(() -> ask(voter, round)))
                 .toList();
+        return new Ballot(round, votes, requests);
+    }
+
+    private Outcome await(Ballot ballot) throws InterruptedException {
         try {
-            return count(round, votes, requests.size());
+            return count(ballot.round(), ballot.votes(), ballot.requests().size());
         } finally {
-            requests.forEach(request -> request.cancel(true));
+            ballot.abandon();
         }
     }
 
@@ -149,7 +182,7 @@ final class Election implements AutoCloseable {
                 .nextLong(
                         division.properties().minRpcTimeoutMs(),
                         division.properties().maxRpcTimeoutMs() + 1L);
-        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patience * timeoutMillis);
         List<Integer> granted = new ArrayList<>(List.of(self));
         List<Integer> possible = new ArrayList<>(round.members().everybody());
         for (int left = asked; !round.members().isMajority(granted); left--) {

@@ -235,6 +235,11 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         return work;
     }
 
+    /** How long the consensus thread may sleep before a follower is owed a heartbeat or a probe. */
+    public long idleNanos(long nowNanos) {
+        return replication.idleNanos(nowNanos);
+    }
+
     private long ownLife() {
         return peers.roll().lives().of(node.config().id());
     }

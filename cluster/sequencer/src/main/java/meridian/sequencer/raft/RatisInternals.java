@@ -141,8 +141,12 @@ final class RatisInternals {
         if (binding) {
             call(RAISE_TERM, state, division.getInfo().getCurrentTerm() + 1);
             call(GRANT_VOTE, state, division.getId());
-            call(SAVE_VOTE, state);
         }
+    }
+
+    /** The caller has held the division's lock since the vote was given. */
+    static void saveVote(RaftServer.Division division) {
+        call(SAVE_VOTE, read(STATE, division));
     }
 
     /** The caller holds the division's lock, and has seen under it that the candidate is still in the term that it won. */

@@ -27,7 +27,6 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.ServerFactory;
@@ -125,11 +124,13 @@ public final class RatisServer implements AutoCloseable {
         return division.getInfo().isLeader();
     }
 
-    /** The term is read first, so the answer can be out of date but never names a term that was not ours. */
+    /**
+     * The term that this member leads, once an entry of it is committed. Ratis's own word comes later, after it has saved the members.
+     * The term is read first, so the answer can be out of date but never names a term that was not ours.
+     */
     public long readyLeaderTerm() {
-        DivisionInfo info = division.getInfo();
-        long term = info.getCurrentTerm();
-        return info.isLeaderReady() && info.getCurrentTerm() == term ? term : ReplicatedLog.NOT_LEADING;
+        long term = term();
+        return leads() && log.hasCommittedIn(term) && term() == term ? term : ReplicatedLog.NOT_LEADING;
     }
 
     /** 0 if none is known. */
@@ -283,10 +284,12 @@ public final class RatisServer implements AutoCloseable {
         return committedIndex() - peerLast.index() <= CLOSE_BEHIND_ENTRIES;
     }
 
-    /** Whether the newest entry that names the members is committed, and names one set. */
+    /** Whether the newest entry that names the members is committed, and names one set, and Ratis would take a change. */
     public boolean membersAreSettled() {
         RaftConfiguration members = division.getRaftConf();
-        return members.getPreviousPeers().isEmpty() && members.getLogEntryIndex() <= committedIndex();
+        return members.getPreviousPeers().isEmpty()
+                && members.getLogEntryIndex() <= committedIndex()
+                && division.getInfo().isLeaderReady();
     }
 
     private static void require(RaftClientReply reply) throws IOException {

@@ -32,6 +32,14 @@ final class Replication {
         }
     }
 
+    long idleNanos(long nowNanos) {
+        long nanos = Long.MAX_VALUE;
+        for (Replicator replicator : replicators) {
+            nanos = Math.min(nanos, replicator.idleNanos(nowNanos));
+        }
+        return nanos;
+    }
+
     int doWork(long nowNanos) {
         int work = 0;
         for (Replicator replicator : replicators) {
@@ -53,7 +61,7 @@ final class Replication {
         RaftServer.Division division = follower.getServer();
         RaftConfiguration members = division.getRaftConf();
         long committedIndex = division.getRaftLog().getLastCommittedIndex();
-        if (!division.getInfo().isLeaderReady()
+        if (!((DiskLog) division.getRaftLog()).hasCommittedIn(division.getInfo().getCurrentTerm())
                 || !members.getPreviousPeers().isEmpty()
                 || members.getPeer(follower.getFollowerId()) == null) {
             return committedIndex;

@@ -142,6 +142,11 @@ final class Replicator extends LogAppenderBase {
         return requests;
     }
 
+    long idleNanos(long nowNanos) {
+        boolean fed = isRunning() && link != null && link == peer.orElseThrow().link();
+        return fed ? Math.max(0, heartbeatDueNanos - nowNanos) : Long.MAX_VALUE;
+    }
+
     /** A leader elected in the middle of a removal would feed the leaver for ever, and twice over if it joined again. */
     private void dismissIfRemoved() {
         if (getServer().getRaftConf().getPeer(getFollowerId()) == null) {
@@ -181,7 +186,7 @@ final class Replicator extends LogAppenderBase {
         if (nowNanos - heartbeatDueNanos < 0) {
             return 0;
         }
-        heartbeatDueNanos = nowNanos + heartbeatNanos;
+        heartbeatDueNanos = nowNanos - Math.floorMod(nowNanos, heartbeatNanos) + heartbeatNanos; // All in one cycle.
         getFollower().updateLastRpcSendTime(true);
         queue(List.of(), ++calls);
         return 1;

@@ -22,6 +22,7 @@ class LeaderWatchTest implements Candidacy {
     private boolean hungUp;
     private long leaderMessages;
     private long millis;
+    private long term = 1;
 
     @Test
     void anAttemptDuringTheElectionOfATermDoesNotUseUpTheOneThatEndsIt() {
@@ -47,6 +48,48 @@ class LeaderWatchTest implements Candidacy {
         runMillis(100, true);
 
         assertThat(stoodAtMillis).isEmpty();
+    }
+
+    @Test
+    void aLeaderThatHasLatelyBeenLateIsGivenTwiceAsLong() {
+        runMillis(100, false);
+        assertThat(patienceMillis()).isEqualTo(250);
+        term++;
+        runMillis(100, false);
+
+        silenceFor(180);
+        runMillis(9_000, false);
+        assertThat(patienceMillis()).isEqualTo(362);
+        term++;
+        runMillis(1_000, false);
+
+        assertThat(patienceMillis()).isEqualTo(250);
+    }
+
+    @Test
+    void butNeverOverTwoTimeoutsAndNotAfterARealFault() {
+        runMillis(100, false);
+        silenceFor(2_000);
+        runMillis(100, false);
+        assertThat(patienceMillis()).isEqualTo(250);
+        silenceFor(200);
+        runMillis(100, false);
+
+        assertThat(patienceMillis()).isEqualTo(500);
+    }
+
+    private void silenceFor(int duration) {
+        for (int step = 0; step < duration; step++) {
+            watch.watch(MILLISECONDS.toNanos(++millis));
+        }
+    }
+
+    private long patienceMillis() {
+        long start = millis;
+        while (!watch.isLeaderless()) {
+            silenceFor(1);
+        }
+        return millis - start;
     }
 
     private void runMillis(int duration, boolean withoutLeader) {
@@ -76,6 +119,11 @@ class LeaderWatchTest implements Candidacy {
     @Override
     public boolean leads() {
         return false;
+    }
+
+    @Override
+    public long term() {
+        return term;
     }
 
     @Override

@@ -110,6 +110,17 @@ class ElectionTest {
         await("it has led", () -> !server.last().equals(Position.NONE));
     }
 
+    /** Each answer takes longer than the longest timeout, as it does on a machine that is far overloaded. */
+    @Test
+    void slowVotersStillElectIt() throws Exception {
+        start(request -> {
+            Thread.sleep(700);
+            return true;
+        });
+
+        await("it has led", () -> !server.last().equals(Position.NONE));
+    }
+
     private boolean whenAllowed() throws InterruptedException {
         asked.countDown();
         mayAnswer.await();
