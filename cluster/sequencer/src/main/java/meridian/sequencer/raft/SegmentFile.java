@@ -63,6 +63,7 @@ final class SegmentFile implements AutoCloseable {
     static SegmentFile create(Path path) throws IOException {
         SegmentFile segment = new SegmentFile(Files.createFile(path), false);
         segment.append(SegmentScan.HEADER, SegmentScan.HEADER.length);
+        segment.write();
         return segment;
     }
 
