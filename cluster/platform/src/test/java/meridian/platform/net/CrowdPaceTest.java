@@ -10,16 +10,18 @@ class CrowdPaceTest {
 
     @Test
     void aThreadNapsOnlyWhileItsSocketsKeepItBusy() {
-        assertThat(isBusyAfterATenthOfASecondAt(10_000)).isFalse();
-        assertThat(isBusyAfterATenthOfASecondAt(35_000)).isTrue();
-        assertThat(isBusyAfterATenthOfASecondAt(0)).isFalse();
+        assertThat(paceAfterATenthOfASecondAt(10)).isZero();
+        assertThat(paceAfterATenthOfASecondAt(50)).isEqualTo(500_000);
+        assertThat(paceAfterATenthOfASecondAt(100)).isEqualTo(1_000_000);
+        assertThat(paceAfterATenthOfASecondAt(0)).isZero();
     }
 
-    private boolean isBusyAfterATenthOfASecondAt(int eventsPerSecond) {
+    private long paceAfterATenthOfASecondAt(int busyPercent) {
         for (int milli = 0; milli < 100; milli++) {
             nowNanos += 1_000_000;
-            pace.onPolled(eventsPerSecond / 1_000, nowNanos);
+            pace.onIdle((100 - busyPercent) * 10_000L);
+            pace.paceNanos(nowNanos);
         }
-        return pace.isBusy();
+        return pace.paceNanos(nowNanos);
     }
 }

@@ -2,11 +2,13 @@ package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.delivery.HomeAddresses;
+import meridian.platform.Clock;
 import meridian.platform.net.Link;
 import meridian.platform.net.WaitingRoom;
 import meridian.protocol.soup.Notice;
@@ -19,6 +21,9 @@ final class Connections {
     static final long STEP_NANOS = MILLISECONDS.toNanos(2);
 
     private static final long ROUND_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final long FLUSH_NANOS = MILLISECONDS.toNanos(1);
+    private static final int WRITES_PER_READING = 16;
 
     private static final int FEW = 256;
 
@@ -51,12 +56,14 @@ final class Connections {
     private final DeskStatus status;
     private final Supplier<Notice> adviceToScouts;
     private final ArrayList<Connection> all = new ArrayList<>();
-    private final List<Connection> unflushed = new ArrayList<>();
+    private final Queue<Connection> unflushed = new ArrayDeque<>();
 
     private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
 
     private long nowNanos;
     private long roundNanos;
+    private long flushedNanos;
+    private boolean writesAreLeft;
     /** Those that have closed, and that the round has yet to remove. */
     private int closed;
 
@@ -240,12 +247,26 @@ final class Connections {
         unflushed.add(connection);
     }
 
-    /** One write for each connection, however many packets this cycle had for it. */
-    void flush() {
-        for (int i = 0; i < unflushed.size(); i++) {
-            unflushed.get(i).flush();
+    /**
+     * One write for each connection, however many packets it has. Writes are most of a desk's work, so they stop after a time, and the rest
+     * gather more packets meanwhile. Otherwise a busy desk would seldom read its outcomes, and leave the venue idle (journal/341).
+     * Returns whether any are left.
+     */
+    boolean flush(Clock clock) {
+        if (unflushed.isEmpty()) {
+            return false;
         }
-        unflushed.clear();
+        long startNanos = clock.nanoTime();
+        // However much there is to read, half of the thread's time goes to what is left over.
+        long turnNanos = Math.max(FLUSH_NANOS, writesAreLeft ? startNanos - flushedNanos : 0);
+        do {
+            for (int writes = 0; writes < WRITES_PER_READING && !unflushed.isEmpty(); writes++) {
+                unflushed.remove().flush();
+            }
+            writesAreLeft = !unflushed.isEmpty();
+            flushedNanos = writesAreLeft ? clock.nanoTime() : startNanos;
+        } while (writesAreLeft && flushedNanos - startNanos < turnNanos);
+        return writesAreLeft;
     }
 
     void countClosing(Code code) {

@@ -130,8 +130,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
             step(nowNanos);
         }
         replicas.poll(nowNanos);
-        connections.flush();
-        return work;
+        return connections.flush(node.clock()) ? work + 1 : work;
     }
 
     @Override

@@ -72,6 +72,8 @@ public class NettyClientNetwork implements ClientNetwork {
     private Trust checkedAgainst;
 
     private long lookedNanos;
+    private long waitingSinceNanos;
+    private boolean waiting;
     private boolean polling;
     private boolean insideLoop;
     private boolean mayReport;
@@ -221,11 +223,23 @@ public class NettyClientNetwork implements ClientNetwork {
         if (!CrowdPace.isCrowd(links.size())) {
             return blockAndLook(maxWaitNanos);
         }
-        int work = crowd.isBusy()
-                ? napAndLook(Math.min(maxWaitNanos, lookedNanos + CrowdPace.PACE_NANOS - System.nanoTime()))
+        long nowNanos = System.nanoTime();
+        long paceNanos = crowd.paceNanos(nowNanos);
+        // The wait ends inside the loop, which calls the handlers straight afterwards.
+        waitingSinceNanos = nowNanos;
+        waiting = true;
+        int work = paceNanos > 0
+                ? napAndLook(Math.min(maxWaitNanos, lookedNanos + paceNanos - nowNanos))
                 : blockAndLook(maxWaitNanos);
-        crowd.onPolled(work, System.nanoTime());
+        endWait();
         return work;
+    }
+
+    private void endWait() {
+        if (waiting) {
+            waiting = false;
+            crowd.onIdle(System.nanoTime() - waitingSinceNanos);
+        }
     }
 
     private int blockAndLook(long maxWaitNanos) {
@@ -333,6 +347,7 @@ public class NettyClientNetwork implements ClientNetwork {
 
     /** Straight from the read, while the bytes are in the cache, unless that would enter one handler from another. */
     void reportNow(FramedLink link) {
+        endWait();
         if (!mayReport || handlerFailure != null) {
             reportSoon(link);
             return;
