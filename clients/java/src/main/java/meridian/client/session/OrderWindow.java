@@ -11,7 +11,7 @@ import meridian.protocol.soup.OrderEntry;
  */
 final class OrderWindow {
     /** A desk says so only while much work is waiting, so whatever is refused leaves the venue no less to do. */
-    private static final long IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(250);
+    private static final long IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(275);
 
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(2_000);
 

@@ -180,6 +180,7 @@ class BoundedWaitTest {
         crowd.keepsWindows = keepsWindows;
         busy.replicas().forEach(replica -> replica.recordsPerCycle = 30);
         crowd.trade(60, 3_000);
+        busy.runMillis(1_000);
         return crowd.traders.stream()
                 .flatMap(trader -> trader.responses.stream())
                 .filter(Response.OrderAccepted.class::isInstance)
