@@ -98,7 +98,7 @@ final class Admission {
      * A session that sends on when it has been told not to loses an order as soon as that is overdue. Nothing is shed while all that waits
      * would fit in the window.
      *
-     * @param lastOrderNanos when the session's newest order was read
+     * @param lastOrderNanos the earliest at which the session's newest order can have come
      */
     boolean sheds(long readNanos, long lastOrderNanos, long nowNanos) {
         boolean ignoresWarning = overloaded

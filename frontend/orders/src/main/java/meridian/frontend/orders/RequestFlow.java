@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
  * it back. One that only finds the venue full is still read: its requests wait here, where their age is known.
  */
 final class RequestFlow {
-    /** A session with nothing else on its way may overdraw the window by so much, to cancel or to close. */
+    /** A session with nothing else on its way may overdraw the window by so much, to cancel. */
     private static final int RESERVE = Miniature.size(256, 8);
 
     private static final int VISITS_REMEMBERED = 8;
@@ -106,9 +106,15 @@ final class RequestFlow {
                 && !intake.isClosedTo(connection)
                 && (intake.admission().mayGoAtOnce(0)
                         || connection.runsTheVenue()
-                        || (inFlight == 0
-                                && (Envelope.isCancel(request, offset) || Envelope.isClose(request, offset, length))
-                                && intake.admission().mayGoAtOnce(RESERVE)));
+                        || intake.admission().mayGoAtOnce(reserveFor(request, offset, length)));
+    }
+
+    /** Closes have a second window, since a shrinking one is overdrawn by more than the reserve without them. */
+    private int reserveFor(DirectBuffer request, int offset, int length) {
+        if (inFlight < OrderEntry.CLOSES_IN_WINDOW && Envelope.isClose(request, offset, length)) {
+            return intake.admission().size();
+        }
+        return inFlight == 0 && Envelope.isCancel(request, offset) ? RESERVE : 0;
     }
 
     private void keep(DirectBuffer request, int offset, int length) {
@@ -125,7 +131,9 @@ final class RequestFlow {
 
         if (!spared) {
             boolean isOrder = Envelope.isSheddable(request, offset, length);
-            lastOrderNanos = isOrder ? readNanos : lastOrderNanos;
+            // It may have been in the socket for the whole of a long cycle, and so have been sent before a warning
+            // came.
+            lastOrderNanos = isOrder ? intake.nowNanos() : lastOrderNanos;
             place.onRequest(isOrder, Math.max(readNanos - backlog.oldestReadNanos(), firstSent.resentSpanNanos()));
         }
     }

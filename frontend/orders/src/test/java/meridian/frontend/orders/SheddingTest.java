@@ -31,6 +31,33 @@ class SheddingTest {
         assertThat(alice.outcomes()).hasSize(1);
     }
 
+    /** Her second order was sent 20 ms after her first, but read a long cycle later. */
+    @Test
+    void aDesksOwnStallDoesNotMakeASessionIgnoreItsWarning() {
+        BareClient alice = waitingBehindAFlood();
+        alice.orders(1, 1);
+        venue.runMillis(20);
+        venue.frontEnd(1).frozen = true;
+        alice.orders(2, 2);
+        venue.runMillis(550);
+        venue.frontEnd(1).frozen = false;
+
+        endOutageAfter(10);
+
+        assertThat(reasons(alice)).isEmpty();
+        assertThat(alice.outcomes()).hasSize(2);
+    }
+
+    @Test
+    void aClosePassesThoseWhoWaitThoughItsSessionHasOthersOnTheirWay() {
+        BareClient alice = waitingBehindAFlood();
+        long inFlight = venue.frontEnd(1).gauge("requests_in_flight");
+        LongStream.rangeClosed(1, 17).forEach(id -> alice.request(Messages.close(id)));
+        venue.runMillis(5);
+
+        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isEqualTo(inFlight + 16);
+    }
+
     @Test
     void andNotEvenThenIfTheVenueWouldBeLeftIdle() {
         venue.setSocketBytes(1 << 20);
