@@ -3,6 +3,8 @@ package meridian.platform.net;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -74,6 +76,10 @@ public final class Tls {
 
     /** BoringSSL is several times cheaper, but we ship it for Linux on x86-64 only. */
     static SslContext forLinks(SslContextBuilder builder) {
+        // To compress one short certificate would add a sixth to a server's part of a handshake.
+        builder.option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build());
         return build(builder, OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK);
     }
 
