@@ -4,7 +4,7 @@
     MERIDIAN_PASSWORD=... trade.py SESSION HOST:PORT[,HOST:PORT...]
 
 Each line of input is `buy|sell INSTRUMENT PRICE QUANTITY`, in the instrument's integer units, `cancel ORDER_REF`, or
-`cancel-all INSTRUMENT`, where 0 means every instrument.
+`cancel-all INSTRUMENT`, where 0 means every instrument. A # begins a comment. Any other line stops the client.
 Every response is printed once, as it comes. The next run begins with those that came in between, since the position is kept in a file:
 MERIDIAN_POSITION, or else one for this session and these addresses in ~/.local/state/meridian.
 For TLS, set MERIDIAN_TRUST to the venue's nodes.pem. Without TLS it connects only to loopback, unless MERIDIAN_INSECURE is 1.
@@ -18,6 +18,7 @@ import contextlib
 import ipaddress
 import os
 import pathlib
+import re
 import select
 import socket
 import ssl
@@ -328,21 +329,37 @@ def typed_lines(session: Session) -> Iterator[str]:
         if session.listen(HEARTBEAT_S, sys.stdin.fileno()):
             more = os.read(sys.stdin.fileno(), 1 << 16)
             *lines, unread = (unread + (more or b"\n")).replace(b"\r", b"\n").split(b"\n")
-            yield from filter(str.strip, (line.decode("utf-8-sig") for line in lines))
+            yield from filter(str.strip, (line.decode("utf-8-sig", "replace") for line in lines))
     session.listen(LINGER_S)
+
+
+class Mistyped(Exception):
+    pass
+
+
+def whole(word: str, bits: int) -> int:
+    if not re.fullmatch("-?[0-9]{1,19}", word) or abs(int(word)) >= 1 << bits - 1:
+        raise Mistyped(f"{word} is not a whole number below {1 << bits - 1}. Prices and quantities are in the instrument's integer units")
+    return int(word)
 
 
 def main():
     gateways = [(host, int(port)) for host, port in (address.split(":") for address in sys.argv[2].split(","))]
     session = Session(gateways, sys.argv[1], os.environ["MERIDIAN_PASSWORD"])
     for line in typed_lines(session):
-        verb, *numbers = line.split()
-        if verb == "cancel":
-            session.cancel(*map(int, numbers))
-        elif verb == "cancel-all":
-            session.mass_cancel(*map(int, numbers))
-        else:
-            session.place({"buy": 1, "sell": 2}[verb], *map(int, numbers))
+        words = line.partition("#")[0].lower().split()
+        try:
+            if len(words) == 2 and words[0] == "cancel":
+                session.cancel(whole(words[1], 64))
+            elif len(words) == 2 and words[0] == "cancel-all":
+                session.mass_cancel(whole(words[1], 16))
+            elif len(words) == 4 and words[0] in ("buy", "sell"):
+                session.place(1 if words[0] == "buy" else 2, whole(words[1], 16), whole(words[2], 64), whole(words[3], 64))
+            elif words:
+                raise Mistyped("write buy|sell INSTRUMENT PRICE QUANTITY, cancel ORDER_REF, or cancel-all INSTRUMENT")
+        except Mistyped as mistake:  # The lines that follow may depend on this one.
+            session.listen(LINGER_S)
+            sys.exit(f"'{line.strip()}' was not sent: {mistake}")
 
 
 if __name__ == "__main__":

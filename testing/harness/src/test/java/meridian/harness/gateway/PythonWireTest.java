@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The test plays a front end for trade.py, which can be made to believe that it is on another machine. */
 class PythonWireTest {
@@ -105,6 +107,29 @@ class PythonWireTest {
         start(HERE, Map.of());
         try (Socket connection = port.accept()) {
             assertThat(read(connection)).contains(TIMELINE).endsWith(" 3");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Buy 1 50000.00 0.01|50000.00 is not a whole number",
+                "sell 1 5|write buy",
+                "cancel-all 70000|below 32768"
+            })
+    void aMistypedLineIsNamedWithItsCause(String line, String cause) throws Exception {
+        start(HERE, Map.of());
+        try (Socket connection = port.accept()) {
+            for (DirectBuffer packet : welcome()) {
+                send(connection, packet);
+            }
+            client.outputWriter().append("# a note\n" + line + "\n").close();
+
+            assertThat(client.errorReader().readLine())
+                    .startsWith("'" + line + "' was not sent")
+                    .contains(cause);
+            assertThat(client.waitFor()).isEqualTo(1);
         }
     }
 
