@@ -69,11 +69,12 @@ public abstract class AccountTable extends PooledTable {
         return rows;
     }
 
-    /** Likewise the rows for one ID, of a {@link #GROUP} of accounts from this place on. */
-    final Numbers rowsOfGroup(int firstPlace, int id) {
+    /** Likewise the rows for one ID, of up to a {@link #GROUP} of accounts. */
+    final Numbers rowsOf(Numbers owners, int id) {
+        accounts.touch(owners, 0);
         buckets.clear();
-        for (int place = firstPlace; place < firstPlace + GROUP && place <= accounts.places.count(); place++) {
-            long block = Account.holdingsBlock(accounts, accounts.places.accountAt(place));
+        for (int next = 0; next < owners.size; next++) {
+            long block = Account.holdingsBlock(accounts, owners.values[next]);
             blocks[buckets.size] = block;
             buckets.add(Buckets.home(block, HoldingIndex.key(kind, id)));
         }

@@ -2,33 +2,39 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
-import java.util.Arrays;
 import meridian.core.store.Layout;
 import meridian.core.store.Numbers;
-import meridian.core.store.Places;
+import meridian.core.store.Store;
+import meridian.core.store.SummedSlabs;
 
 /**
  * Finds who holds most on one side of a perpetual. That is seldom asked, and keeping all holders in order would make every fill dearer.
- * So a side gets a list of its largest only when it is asked about, from a visit to every account, and loses it a few seconds later.
- * The answer is the same with or without a list, so this is no part of the state.
+ * So each perpetual has only a bit for each account, which changes when a position is opened or closed. Its holders are put in order
+ * when it is asked about, and stay so for a few seconds. The answer is the same either way, so this is no part of the state.
  */
 public final class Holders {
-    /** As many as one record may deleverage, so that none makes more than two visits to every account. */
-    private static final int LISTED = 1_024;
-
     private static final long KEPT_NANOS = 3_000_000_000L;
     private static final int SIDES = 2 * (Instruments.MAX_ID + 1);
     private static final long ACCOUNT_MASK = (1 << Layout.ID_BITS) - 1;
+    private static final int WORDS_PER_BOOK = (1 << Layout.ID_BITS) / Long.SIZE;
 
     private final Positions positions;
-    private final Places places;
+    private final Accounts accounts;
+    private final SummedSlabs bits;
+    private final Position position;
+    private final Numbers group = new Numbers(AccountTable.GROUP);
     private final int[] counts = new int[SIDES];
-    private final Largest[] lists = new Largest[SIDES];
-    private int listedSides;
+    /** Each has its side's holders, among ranks that they have had since and have lost. */
+    private final LargestFirst[] ranks = new LargestFirst[SIDES];
 
-    Holders(Positions positions, Places places) {
+    private final long[] askedNanos = new long[SIDES];
+    private int rankedSides;
+
+    Holders(Store store, Positions positions, Accounts accounts) {
         this.positions = positions;
-        this.places = places;
+        this.accounts = accounts;
+        bits = new SummedSlabs(store);
+        position = new Position(positions);
     }
 
     /** How many accounts hold a position of this sign. */
@@ -39,70 +45,79 @@ public final class Holders {
     /** The account with the largest position of this sign, and of equals the lowest. There must be one. */
     public int largest(int instrument, long sign, long nowNanos) {
         int side = side(instrument, sign);
-        if (lists[side] == null || lists[side].length == 0) {
-            listedSides += lists[side] == null ? 1 : 0;
-            lists[side] = list(instrument, sign);
+        if (ranks[side] == null) {
+            ranks[side] = rankAll(instrument, sign);
+            rankedSides++;
         }
-        Largest list = lists[side];
-        list.askedNanos = nowNanos;
-        invariant(list.length > 0, "a position has another side");
-        long rank = list.ranks[list.length - 1];
-        int account = (int) (~rank & ACCOUNT_MASK);
-        invariant(rank == rank(account, sign * positions.size(account, instrument)), "a holder is listed by its size");
-        return account;
+        askedNanos[side] = nowNanos;
+        for (LargestFirst candidates = ranks[side]; ; candidates.removeLargest()) {
+            int account = (int) (~candidates.largest() & ACCOUNT_MASK);
+            if (candidates.largest() == rank(account, sign * positions.size(account, instrument))) {
+                return account;
+            }
+        }
     }
 
     public void onMove(int account, int instrument, long sizeBefore, long size) {
         counts[side(instrument, 1)] += (int) (isPositive(size) - isPositive(sizeBefore));
         counts[side(instrument, -1)] += (int) (isPositive(-size) - isPositive(-sizeBefore));
-        if (listedSides > 0) {
-            relist(account, instrument, sizeBefore, size);
+        if ((sizeBefore == 0) != (size == 0)) {
+            int word = instrument * WORDS_PER_BOOK + account / Long.SIZE;
+            bits.setLong(word, bits.getLong(word) ^ (1L << account));
         }
-    }
-
-    private static long isPositive(long size) {
-        return -size >>> (Long.SIZE - 1);
-    }
-
-    private void relist(int account, int instrument, long sizeBefore, long size) {
-        if (sizeBefore != 0) {
-            int side = side(instrument, sizeBefore);
-
-            if (lists[side] != null) {
-                lists[side].remove(rank(account, Math.abs(sizeBefore)));
-            }
-        }
-        if (size != 0) {
-            int side = side(instrument, size);
-
-            if (lists[side] != null) {
-                lists[side].offer(rank(account, Math.abs(size)));
-            }
+        if (rankedSides > 0 && size != 0) {
+            rerank(side(instrument, size), rank(account, Math.abs(size)));
         }
     }
 
     public void forgetUnused(long nowNanos) {
-        for (int side = 0; side < SIDES; side++) {
-            if (lists[side] != null && nowNanos - lists[side].askedNanos > KEPT_NANOS) {
-                lists[side] = null;
-                listedSides--;
+        for (int side = 0; side < SIDES && rankedSides > 0; side++) {
+            if (ranks[side] != null && nowNanos - askedNanos[side] > KEPT_NANOS) {
+                forget(side);
             }
         }
     }
 
-    private Largest list(int instrument, long sign) {
-        Largest list = new Largest();
-        Position position = new Position(positions);
-        for (int first = 1; first <= places.count(); first += AccountTable.GROUP) {
-            Numbers rows = positions.rowsOfGroup(first, instrument);
-            for (int index = 0; index < rows.size; index++) {
-                position.moveTo(rows.values[index]);
-                if (sign * position.size() > 0) {
-                    list.offer(rank(position.account(), sign * position.size()));
+    private void rerank(int side, long rank) {
+        if (ranks[side] != null && !ranks[side].offer(rank)) {
+            forget(side);
+        }
+    }
+
+    private void forget(int side) {
+        ranks[side] = null;
+        rankedSides--;
+    }
+
+    /** It leaves room for as many changes as there are holders, so that those pay for doing it again. */
+    private LargestFirst rankAll(int instrument, long sign) {
+        LargestFirst all = new LargestFirst(2 * count(instrument, sign) + AccountTable.GROUP);
+        for (int word = 0; word <= accounts.highestRow() / Long.SIZE; word++) {
+            for (long held = bits.getLong(instrument * WORDS_PER_BOOK + word); held != 0; held &= held - 1) {
+                group.add(word * Long.SIZE + Long.numberOfTrailingZeros(held));
+                if (group.size == AccountTable.GROUP) {
+                    rankGroup(instrument, sign, all);
                 }
             }
         }
-        return list;
+        rankGroup(instrument, sign, all);
+        invariant(all.size() == count(instrument, sign), "no holder is missing");
+        return all;
+    }
+
+    private void rankGroup(int instrument, long sign, LargestFirst into) {
+        Numbers rows = positions.rowsOf(group, instrument);
+        for (int index = 0; index < rows.size; index++) {
+            position.moveTo(rows.values[index]);
+            if (sign * position.size() > 0) {
+                into.offer(rank(position.account(), sign * position.size()));
+            }
+        }
+        group.clear();
+    }
+
+    private static long isPositive(long size) {
+        return -size >>> (Long.SIZE - 1);
     }
 
     private static int side(int instrument, long sign) {
@@ -112,36 +127,5 @@ public final class Holders {
     /** No position is far beyond the largest quantity, 10^12, which takes 40 bits. */
     private static long rank(int account, long held) {
         return held << Layout.ID_BITS | ~account & ACCOUNT_MASK;
-    }
-
-    /** All the holders whose ranks are above a floor, in ascending order. */
-    private static final class Largest {
-        private final long[] ranks = new long[2 * LISTED];
-        private int length;
-        private long floor;
-        private long askedNanos;
-
-        void offer(long rank) {
-            if (rank <= floor) {
-                return;
-            }
-            int place = -Arrays.binarySearch(ranks, 0, length, rank) - 1;
-            invariant(place >= 0, "a holder is listed once");
-            System.arraycopy(ranks, place, ranks, place + 1, length++ - place);
-            ranks[place] = rank;
-            if (length == ranks.length) {
-                floor = ranks[LISTED - 1];
-                length = LISTED;
-                System.arraycopy(ranks, LISTED, ranks, 0, LISTED);
-            }
-        }
-
-        void remove(long rank) {
-            if (rank > floor) {
-                int place = Arrays.binarySearch(ranks, 0, length, rank);
-                invariant(place >= 0, "no large holder is missing");
-                System.arraycopy(ranks, place + 1, ranks, place, --length - place);
-            }
-        }
     }
 }

@@ -12,7 +12,7 @@ public final class Positions extends AccountTable {
     Positions(Store store, Accounts accounts, HoldingIndex index) {
         super(store, Position.LAYOUT, accounts, index, HoldingIndex.POSITION);
         owner = new Account(accounts);
-        holders = new Holders(this, accounts.places);
+        holders = new Holders(store, this, accounts);
     }
 
     @Override
