@@ -308,7 +308,6 @@ class KeepingUpTest {
         risk = new RiskReplicas(core, send, 1);
         list(1);
         trade(2_000, 38_000);
-        risk.letEachLookTake(SLOW_LOOK_NANOS);
         risk.fallBehind();
         fall(1, 20, bidsFromSecond, millis -> {});
     }

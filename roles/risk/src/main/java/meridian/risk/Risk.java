@@ -18,9 +18,10 @@ public final class Risk implements RoleFactory {
 
     @Override
     public Role open(ReplicaContext replica) {
-        Heartbeat heartbeat =
-                new Heartbeat(Proposer.of(replica), replica.node().clock().nanoTime());
-        return new RiskRole(new QueryPort(replica), new Liquidator(replica), heartbeat, new VenueWatch(replica));
+        Liquidator liquidator = new Liquidator(replica);
+        Heartbeat heartbeat = new Heartbeat(
+                Proposer.of(replica), liquidator, replica.node().clock().nanoTime());
+        return new RiskRole(new QueryPort(replica), liquidator, heartbeat, new VenueWatch(replica));
     }
 
     private record RiskRole(QueryPort queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch)

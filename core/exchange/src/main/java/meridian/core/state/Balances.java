@@ -46,7 +46,7 @@ public final class Balances extends AccountTable {
     public long credit(Account account, int asset, long amount) {
         asked.find(account.id(), asset).addIfAbsent(account, asset);
         if (asset == Assets.MARGIN_ASSET) {
-            noteChange(account.id());
+            noteChange(account.id(), 0);
         }
         long balance = credit(asked, amount);
         asked.removeIfEmpty(account);
@@ -64,9 +64,9 @@ public final class Balances extends AccountTable {
     }
 
     /** For any account whose equity or margin may be about to change. */
-    void noteChange(int account) {
+    void noteChange(int account, int perpetual) {
         changed.add(account);
-        touchedAccounts.add(account);
+        touchedAccounts.add(account, perpetual);
     }
 
     /** Not yet checked, or {@link #NONE}. */

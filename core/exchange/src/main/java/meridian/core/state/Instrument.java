@@ -167,6 +167,15 @@ public final class Instrument extends Cursor {
         return multiplier != 0 ? price * quantity * multiplier : -down(price, -quantity);
     }
 
+    /** A price times a quantity is in quote atoms once it is multiplied by this and divided by the next. One of them is 1. */
+    public long valueMultiplier() {
+        return get(MULTIPLIER);
+    }
+
+    public long valueDivisor() {
+        return get(DIVISOR);
+    }
+
     /** The price at which a quantity is worth this amount, rounded down. */
     public long priceOf(long amount, long quantity) {
         return Arithmetic.floor(amount, get(DIVISOR), quantity * get(MULTIPLIER));

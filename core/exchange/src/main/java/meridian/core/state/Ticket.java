@@ -63,7 +63,7 @@ public final class Ticket {
             position.find(account, instrument.id());
         }
         held.find(account.id(), instrument.heldAsset(side));
-        state.balances.noteChange(account.id());
+        state.balances.noteChange(account.id(), instrument.isPerpetual() ? instrument.id() : 0);
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */

@@ -1,42 +1,42 @@
 package meridian.core.state;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
-
-/** The accounts whose margin may have changed other than by a price, for each reader since it last asked. It is no part of the state. */
+/**
+ * A ring of the accounts whose margin may lately have changed, other than by a price, each with the perpetual that it changed on.
+ * It is no part of the state, and has a single slot until somebody follows it.
+ */
 public final class TouchedAccounts {
-    /** A role that closes cannot say so to the core. So the oldest reader is forgotten, and would count as new. */
-    private static final int MOST_READERS = 4;
+    /** About a second of the heaviest trading. */
+    private static final int SLOTS_WHEN_FOLLOWED = 1 << 20;
 
-    private record Backlog(Object reader, BitSet accounts) {}
+    private int[] ring = new int[1];
+    private long count;
 
-    private final BitSet sinceAnybodyAsked = new BitSet();
-    private final List<Backlog> backlogs = new ArrayList<>();
-
-    public void add(int account) {
-        sinceAnybodyAsked.set(account);
+    /** @param perpetual 0 if no position has changed */
+    public void add(int account, int perpetual) {
+        ring[(int) count++ & (ring.length - 1)] = AccountTable.key(account, perpetual);
     }
 
-    /** A reader is known by the set that it brings. Returns false, and adds nothing, if this one is new. */
-    @SuppressWarnings("ReferenceEquality")
-    public boolean addTo(BitSet reader) {
-        boolean known = false;
-        for (Backlog backlog : backlogs) {
-            backlog.accounts().or(sinceAnybodyAsked);
-            if (backlog.reader() == reader) {
-                reader.or(backlog.accounts());
-                backlog.accounts().clear();
-                known = true;
-            }
+    /** Returns the number that the next entry will have. */
+    public long follow() {
+        if (ring.length == 1) {
+            ring = new int[SLOTS_WHEN_FOLLOWED];
         }
-        sinceAnybodyAsked.clear();
-        if (!known) {
-            backlogs.add(new Backlog(reader, new BitSet()));
-        }
-        if (backlogs.size() > MOST_READERS) {
-            backlogs.remove(0);
-        }
-        return known;
+        return count;
+    }
+
+    public long count() {
+        return count;
+    }
+
+    public boolean keeps(long number) {
+        return count - number <= ring.length;
+    }
+
+    public int account(long number) {
+        return AccountTable.account(ring[(int) number & (ring.length - 1)]);
+    }
+
+    public int perpetual(long number) {
+        return AccountTable.id(ring[(int) number & (ring.length - 1)]);
     }
 }

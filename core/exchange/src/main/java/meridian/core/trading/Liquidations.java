@@ -144,6 +144,7 @@ public final class Liquidations {
 
     private void liquidate(short instrumentId, int[] counterparties) {
         account.countLiquidation();
+        state.touched.add(account.id(), 0);
         Instrument perpetual = state.instruments.find(instrumentId);
         long closed = 0;
         long penalty = 0;

@@ -6,7 +6,7 @@ import meridian.core.state.Arithmetic;
 import meridian.core.state.Instrument;
 
 /** What one exposure requires. Each tier of size adds half of the listed rates, since a large position is harder to sell. */
-final class MarginRates {
+public final class MarginRates {
     /** A liquidation goes down a tier at a time, so there are few. */
     private static final long HIGHEST_TIER = 18;
 
@@ -25,18 +25,28 @@ final class MarginRates {
     }
 
     static long initialBps(Instrument perpetual, long exposure) {
-        return Math.min(BPS, perpetual.initialMarginBps() * (2 + tier(perpetual, exposure)) / 2);
+        return initialBps(perpetual.initialMarginBps(), perpetual.tierQuantity(), exposure);
+    }
+
+    public static long initialBps(int listedBps, long tierQuantity, long exposure) {
+        return Math.min(BPS, listedBps * (2 + tier(tierQuantity, exposure)) / 2);
     }
 
     static long maintenanceBps(Instrument perpetual, long exposure) {
-        return Math.min(BPS / 2, perpetual.maintenanceMarginBps() * (2 + tier(perpetual, exposure)) / 2);
+        return maintenanceBps(perpetual.maintenanceMarginBps(), perpetual.tierQuantity(), exposure);
+    }
+
+    public static long maintenanceBps(int listedBps, long tierQuantity, long exposure) {
+        return Math.min(BPS / 2, listedBps * (2 + tier(tierQuantity, exposure)) / 2);
     }
 
     /** From 0. */
     static long tier(Instrument perpetual, long exposure) {
-        return exposure <= perpetual.tierQuantity()
-                ? 0
-                : Math.min(HIGHEST_TIER, (exposure - 1) / perpetual.tierQuantity());
+        return tier(perpetual.tierQuantity(), exposure);
+    }
+
+    private static long tier(long tierQuantity, long exposure) {
+        return exposure <= tierQuantity ? 0 : Math.min(HIGHEST_TIER, (exposure - 1) / tierQuantity);
     }
 
     /** The slack lets a healthy account pay for the rounding of the order that closes its position. */

@@ -3,13 +3,10 @@ package meridian.core.view;
 import static meridian.core.store.Table.NONE;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
-import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.ClearingSession;
 import meridian.core.state.FeedPrices;
@@ -19,15 +16,12 @@ import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Session;
-import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Symbols;
 import meridian.core.state.Transfers;
-import meridian.core.store.Numbers;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Totals;
 import meridian.protocol.Channel;
-import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -46,7 +40,6 @@ public abstract class ExchangeView {
     private final Account account;
     private final Position position;
     private final Order first;
-    private final long[] idsAndRows = new long[MAX_INSTRUMENT_ID];
 
     protected ExchangeView(State state, Margin margin) {
         this.state = state;
@@ -160,72 +153,14 @@ public abstract class ExchangeView {
         return account.find(accountId) && !margin.isHealthy(account);
     }
 
-    /**
-     * Adds the IDs of all accounts whose margin may have changed, other than by a price, since this very set was last given to
-     * this copy of the core. The first time, that is every account.
-     */
-    public final void addTouchedAccountsTo(BitSet accountIds) {
-        if (!state.touched.addTo(accountIds)) {
-            for (int place = 1; place <= accounts(); place++) {
-                accountIds.set(accountAt(place));
-            }
-        }
+    /** From now on this copy notes which margins change, which costs it a few instructions for each. */
+    public final MarginReader followMargins() {
+        return new MarginReader(state);
     }
 
-    /** Visits each perpetual on which an account has a position or an open order. It allocates nothing. */
-    public final void forEachPosition(int accountId, PositionVisitor visitor) {
-        Numbers rows = state.positions.rowsOf(accountId);
-        int count = rows.size;
-        for (int index = 0; index < count; index++) {
-            position.moveTo(rows.values[index]);
-            idsAndRows[index] = ((long) position.id() << Integer.SIZE) | position.row();
-        }
-        Arrays.sort(idsAndRows, 0, count);
-        for (int index = 0; index < count; index++) {
-            position.moveTo((int) idsAndRows[index]);
-            int id = position.id();
-            Instrument perpetual = state.instruments.listed(id);
-            long size = position.size();
-            visitor.onPosition(
-                    id,
-                    size,
-                    position.cost(),
-                    perpetual.down(perpetual.markPrice(), size),
-                    position.unrealised(perpetual),
-                    position.buys() != 0 || position.sells() != 0);
-        }
-    }
-
-    /** Of a listed instrument, in millionths of a price unit. */
-    public final long fundingIndex(int instrumentId) {
-        return state.instruments.listed(instrumentId).fundingIndex();
-    }
-
-    /** The lowest ID above this one of a perpetual on which the account may have a position, or 0. */
-    public final int nextPosition(int accountId, int instrumentId) {
-        return account.find(accountId) && !account.isFlat() ? state.positions.nextId(accountId, instrumentId) : 0;
-    }
-
-    /** Whether the venue's disks, and the perpetual's status and index, let a liquidation close a position of this size. */
-    public final boolean allowsLiquidating(int instrumentId, long size) {
-        return state.storage.diskLevel() != DiskLevel.Full
-                && state.instruments
-                        .listed(instrumentId)
-                        .allowsLiquidating(size, state.venue.checked().lastTimeNanos());
-    }
-
-    /** Whether an order rests as near to the mark as a liquidation of such a position could ever reach. */
-    public final boolean hasOrdersForLiquidating(int instrumentId, long size) {
-        Instrument perpetual = state.instruments.listed(instrumentId);
-        Side side = Sides.closing(size);
-        long reach = Arithmetic.bps(perpetual.markPrice(), 2 * perpetual.maintenanceMarginBps() / 5);
-        return state.books.crosses(perpetual, side, perpetual.markPrice() + Sides.signed(side, reach));
-    }
-
-    /** So many of the largest holders of the other side are sure to have enough to close a position of this size. */
-    public final int holdersToClose(int instrumentId, long size) {
-        long openInterest = state.instruments.listed(instrumentId).openInterest();
-        return (int) Arithmetic.ceil(state.positions.holders.count(instrumentId, -size), Math.abs(size), openInterest);
+    @SuppressWarnings("ReferenceEquality")
+    final boolean isOf(State other) {
+        return state == other;
     }
 
     public final long positionSize(int accountId, int instrumentId) {

@@ -14,11 +14,11 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.fixture.Crowd;
+import meridian.core.view.AccountView;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
 import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
-import meridian.risk.liquidation.Ranking.BookSide;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,10 +33,10 @@ class MarginWatchTest implements Proposer {
     private Core core = new Core((channel, key, number, message, offset, length) ->
             history.onOutput(channel, key, number, message, offset, length));
     private final Set<Integer> found = new TreeSet<>();
-    private final Looks looks = new Looks(this, 0);
-    private final Holdings holdings = new Holdings();
-    private final MarginWatch watch = new MarginWatch(looks, holdings, distress -> found.add(distress.accountId()), 0);
-    private final ScoredHolders scratch = new ScoredHolders();
+    private final Holdings holdings = new Holdings(this::onChanged, liquidated -> {});
+    private final MarginWatch watch =
+            new MarginWatch(holdings, distress -> found.add(distress.accountId()), found::remove, 0);
+    private final NewsFeed feed = new NewsFeed(this, watch::onNews, 0);
     private long nowNanos;
 
     static IntStream seeds() {
@@ -59,9 +59,6 @@ class MarginWatchTest implements Proposer {
                     .toList();
             assertThat(List.copyOf(found)).as("at record %d", core.sequence()).isEqualTo(unhealthy);
             everFound += found.size();
-            if (random.nextBoolean()) {
-                readAllThatChanged(); // So that accounts with many positions are often guarded too.
-            }
         }
         assertThat(everFound).isPositive();
     }
@@ -73,8 +70,6 @@ class MarginWatchTest implements Proposer {
         while (core.sequence() < RECORDS / 4) {
             history.generateUpTo(core.sequence() + 100);
             makeAPass();
-            readAllThatChanged();
-            holdings.revalue();
             for (int id = 1; id <= Core.MAX_INSTRUMENT_ID; id++) {
                 if (core.markPrice(id) != 0) {
                     expectRankedByScore(new BookSide(id, 1));
@@ -82,6 +77,50 @@ class MarginWatchTest implements Proposer {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theCopyHasTheCoresFiguresToTheAtom(int seed) {
+        history = new SequenceGenerator(seed, seed % 2 == 0, core);
+        while (core.sequence() < RECORDS) {
+            history.generateUpTo(core.sequence() + 50);
+            makeAPass();
+            accounts().filter(id -> id <= holdings.highestAccountId()).forEach(this::expectCopied);
+        }
+    }
+
+    @Test
+    void aCopyThatHasMissedChangesIsReadAgain() {
+        Crowd venue = crowd();
+        int[] sessions =
+                IntStream.rangeClosed(1, 4).map(id -> venue.open(id, 1_000_000)).toArray();
+        venue.trade(sessions[0], sessions[1], 1, 10, Crowd.PRICE);
+        makeAPass();
+
+        venue.trade(sessions[1], sessions[0], 1, 10, Crowd.PRICE);
+        for (int turn = 0; turn < 600_001; turn++) {
+            venue.trade(sessions[2 + turn % 2], sessions[3 - turn % 2], 1, 1, Crowd.PRICE);
+        }
+        makeAPass();
+
+        accounts().forEach(this::expectCopied);
+        assertThat(holdings.positions(1)).isEmpty();
+        assertThat(holdings.size(3, 1)).isOne();
+    }
+
+    private void expectCopied(int accountId) {
+        AccountView account = core.account(accountId);
+        Holdings.Margin copy = holdings.margin(accountId);
+        assertThat(List.of(copy.equity(), copy.maintenance(), copy.gross(), holdings.initialMargin(accountId)))
+                .as("account %d at record %d", accountId, core.sequence())
+                .isEqualTo(List.of(
+                        account.margin().equity(),
+                        account.margin().maintenance(),
+                        account.margin().gross(),
+                        account.margin().initial()));
+        assertThat(holdings.hasOrders(accountId)).isEqualTo(account.openOrders() > 0);
+        assertThat(holdings.liquidationCount(accountId)).isEqualTo(account.liquidationCount());
     }
 
     @Test
@@ -120,10 +159,15 @@ class MarginWatchTest implements Proposer {
     }
 
     private void expectRankedByScore(BookSide side) {
-        int[] ranked = holdings.rank(side, scratch).take(core, 0, Long.MAX_VALUE, Long.MAX_VALUE, true);
+        ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
+        scored[side.index()] = new ScoredHolders(0);
+        IntStream.rangeClosed(1, holdings.highestAccountId()).forEach(id -> holdings.score(id, scored));
+        int[] ranked = scored[side.index()].rank(side, holdings).take(0, Long.MAX_VALUE, Long.MAX_VALUE, true);
 
         assertThat(IntStream.of(ranked).sorted().toArray())
-                .isEqualTo(accounts().filter(id -> side.heldBy(core, id) > 0).toArray());
+                .isEqualTo(accounts()
+                        .filter(id -> side.sign() * core.positionSize(id, side.instrumentId()) > 0)
+                        .toArray());
         for (int place = 1; place < ranked.length; place++) {
             assertThat(score(ranked[place - 1], side, 1)).isGreaterThanOrEqualTo(score(ranked[place], side, -1));
         }
@@ -144,17 +188,17 @@ class MarginWatchTest implements Proposer {
     }
 
     private void makeAPass() {
-        found.clear();
         nowNanos += PASS_NANOS;
         do {
-            watch.step(nowNanos, false);
-        } while (watch.idleNanos(nowNanos) <= 0);
+            feed.step(nowNanos, false);
+        } while (feed.idleNanos(nowNanos) <= 0);
+        do {
+            watch.step(nowNanos);
+        } while (watch.isInPass());
     }
 
-    private void readAllThatChanged() {
-        RankingPass pass = new RankingPass(looks, watch);
-        pass.begin(nowNanos);
-        assertThat(pass.step()).as("one slice is enough for so few accounts").isTrue();
+    private void onChanged(int accountId) {
+        watch.onChanged(accountId);
     }
 
     private IntStream accounts() {

@@ -1,15 +1,15 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import meridian.core.view.PositionView;
-import meridian.risk.liquidation.Ranking.BookSide;
+import meridian.risk.liquidation.Holdings.Position;
 
 /**
- * A {@link Ranking} takes a look at every account that has changed, so it is made only on demand, in steps, and in one pass with all others that
+ * A {@link Ranking} takes a pass over every position, so it is made only on demand, in steps, and in one pass with all others that
  * are wanted. One that is in use is made again after a second, and serves until then.
  */
 final class DeleveragingQueues {
@@ -18,75 +18,86 @@ final class DeleveragingQueues {
     /** With many millions of positions, a pass takes longer than a margin lasts. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Accounts and their positions together. */
+    private static final int ROWS_PER_STEP = 32_768;
     /** Sorting stops for the step after this many, so that queries and proposals are not held up. */
     private static final int HOLDERS_PER_STEP = 16_384;
-
-    private static final long REVALUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private record Kept(Ranking ranking, long madeAtNanos) {}
 
     private final Holdings holdings;
-    private final RankingPass pass;
-    private final ScoredHolders scratch = new ScoredHolders();
+    private final Map<BookSide, Kept> finished = new HashMap<>();
+    private final Map<BookSide, Long> wantedSinceNanos = new LinkedHashMap<>();
+    // The sides of the pass in hand.
     private final Queue<BookSide> unsorted = new ArrayDeque<>();
-    // Looks use these two as well as the role's thread.
-    private final Map<BookSide, Kept> finished = new ConcurrentHashMap<>();
-    private final Map<BookSide, Long> wantedSinceNanos = new ConcurrentHashMap<>();
-    private long revaluedAtNanos;
-    private boolean reading;
+    private final ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
+    private int nextAccountId;
+    private long passAtNanos;
+    private boolean anyIsMissing;
 
-    DeleveragingQueues(Holdings holdings, RankingPass pass) {
+    DeleveragingQueues(Holdings holdings, long nowNanos) {
         this.holdings = holdings;
-        this.pass = pass;
+        passAtNanos = nowNanos;
     }
 
-    /** The holders of the other side, or null until they have been ranked. For a look. */
-    Ranking against(PositionView position, long askedNanos) {
-        BookSide side = BookSide.opposing(position.instrumentId(), position.size());
+    /** The holders of the other side, or null until they have been ranked. */
+    Ranking against(Position position, long nowNanos) {
+        BookSide side = BookSide.opposing(position);
         Kept kept = finished.get(side);
         boolean usable = kept != null && !kept.ranking().isSpent();
-        if (!usable || askedNanos - kept.madeAtNanos() > RENEW_NANOS) {
-            wantedSinceNanos.putIfAbsent(side, askedNanos);
+        if (!usable || nowNanos - kept.madeAtNanos() > RENEW_NANOS) {
+            wantedSinceNanos.putIfAbsent(side, nowNanos);
+            anyIsMissing |= !usable && scored[side.index()] == null;
         }
         return usable ? kept.ranking() : null;
     }
 
-    /** Whether that ranking has been awaited for too long. For a look. */
-    boolean isOverdue(PositionView position, long askedNanos) {
-        BookSide side = BookSide.opposing(position.instrumentId(), position.size());
-        return askedNanos - wantedSinceNanos.getOrDefault(side, askedNanos) > PATIENCE_NANOS;
+    /** Whether that ranking has been awaited for too long. */
+    boolean isOverdue(Position position, long nowNanos) {
+        return nowNanos - wantedSinceNanos.getOrDefault(BookSide.opposing(position), nowNanos) > PATIENCE_NANOS;
+    }
+
+    boolean hasWorkLeft() {
+        return !unsorted.isEmpty();
     }
 
     void step(long nowNanos) {
-        finished.values().removeIf(kept -> nowNanos - kept.madeAtNanos() > KEEP_NANOS);
-        if (unsorted.isEmpty() && !wantedSinceNanos.isEmpty() && hasRecentHoldings(nowNanos)) {
-            if (finished.isEmpty() || nowNanos - revaluedAtNanos >= REVALUE_NANOS) {
-                revaluedAtNanos = nowNanos;
-                holdings.revalue();
-            }
-            unsorted.addAll(wantedSinceNanos.keySet());
+        if (unsorted.isEmpty() && (anyIsMissing || nowNanos - passAtNanos >= RENEW_NANOS)) {
+            beginPass(nowNanos);
         }
+        if (!unsorted.isEmpty() && scoreSome()) {
+            sortSome(nowNanos);
+        }
+    }
+
+    private void beginPass(long nowNanos) {
+        finished.values().removeIf(kept -> nowNanos - kept.madeAtNanos() > KEEP_NANOS);
+        passAtNanos = nowNanos;
+        anyIsMissing = false;
+        nextAccountId = 1;
+        for (BookSide side : wantedSinceNanos.keySet()) {
+            unsorted.add(side);
+            scored[side.index()] = new ScoredHolders(
+                    holdings.perpetual(side.instrumentId()).side(side.sign()).holders());
+        }
+    }
+
+    /** Returns whether all have been. An ID without a position counts for a sixteenth of a row. */
+    private boolean scoreSome() {
+        for (int work = 0; work < 16 * ROWS_PER_STEP && nextAccountId <= holdings.highestAccountId(); ) {
+            work += 1 + 16 * holdings.score(nextAccountId++, scored);
+        }
+        return nextAccountId > holdings.highestAccountId();
+    }
+
+    private void sortSome(long nowNanos) {
         for (int sorted = 0; sorted < HOLDERS_PER_STEP && !unsorted.isEmpty(); ) {
             BookSide side = unsorted.remove();
-            Ranking ranking = holdings.rank(side, scratch);
+            Ranking ranking = scored[side.index()].rank(side, holdings);
+            scored[side.index()] = null;
             sorted += ranking.holders();
             finished.put(side, new Kept(ranking, nowNanos));
             wantedSinceNanos.remove(side);
         }
-    }
-
-    /** If not, it takes a step towards that. A ranking that is wanted again before its time has run out of holders, so others must be found. */
-    private boolean hasRecentHoldings(long nowNanos) {
-        if (!reading) {
-            boolean anySpent = wantedSinceNanos.keySet().stream()
-                    .map(finished::get)
-                    .anyMatch(kept -> kept != null && nowNanos - kept.madeAtNanos() <= RENEW_NANOS);
-            if (!anySpent && pass.stillServes(nowNanos)) {
-                return true;
-            }
-            pass.begin(nowNanos);
-        }
-        reading = !pass.step();
-        return !reading;
     }
 }

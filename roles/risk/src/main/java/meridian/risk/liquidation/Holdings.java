@@ -1,139 +1,163 @@
 package meridian.risk.liquidation;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
 import meridian.core.Core;
-import meridian.risk.liquidation.Ranking.BookSide;
+import meridian.core.view.MarginVisitor;
+import meridian.core.view.PerpetualView;
 
-/**
- * The role's own copy of every account's positions, as each was last read. From that and the prices it can tell, without the core,
- * which accounts a move endangers and how the holders of a side rank.
- *
- * <p>An account's <i>reach</i> is its equity beyond maintenance, over its gross value and maintenance together. While no mark has moved against it
- * by that share, it is healthy. Funding counts as a move of twice its size against everybody. {@code journal/251} has the proof.
- */
-final class Holdings {
-    static final double FUNDING_UNITS_PER_PRICE = 1e6;
-
-    /** The most by which rounding can change one position's profit and margin together. */
-    private static final int ROUNDING_ATOMS = 8;
-    /** The rest of a reach is left for the errors of floating point. */
-    private static final double TRUSTED_SHARE = 0.999;
-
-    private static final double SHORTEST_REACH = 1e-6;
-
-    private final Book[] books = new Book[Core.MAX_INSTRUMENT_ID + 1];
-    // By account ID.
-    private int[] readings = new int[0];
-    private double[] cash = new double[0];
-    private double[] equity = new double[0];
-    private double[] gross = new double[0];
-
-    private final class Book {
-        final Triggers onFall = new Triggers(accountId -> readings[accountId]);
-        final Triggers onRise = new Triggers(accountId -> readings[accountId]);
-        long mark;
-        long fundingIndex;
-        double fundingAllowance;
-
-        void onPrice(long newMark, long newFundingIndex) {
-            fundingAllowance +=
-                    mark == 0 ? 0 : 2 * (Math.abs(newFundingIndex - fundingIndex) / FUNDING_UNITS_PER_PRICE);
-            mark = newMark;
-            fundingIndex = newFundingIndex;
+/** The role's own copy of every account's cash and positions, and of the prices. Its figures are exactly the core's. */
+final class Holdings implements MarginVisitor {
+    /** @param value at the mark, and at least 1 */
+    record Position(PerpetualView perpetual, long size, long value) {
+        int instrumentId() {
+            return perpetual.id();
         }
 
-        double fallen() {
-            return fundingAllowance - mark;
-        }
-
-        double risen() {
-            return fundingAllowance + mark;
+        PerpetualView.Side side() {
+            return perpetual.side(size);
         }
     }
 
-    /** Returns whether the account is healthy, and sure to stay so until it changes or {@link #onPrice} names it. */
-    boolean update(Readings.Account account, Readings from) {
-        int id = account.id();
-        makeRoomFor(id);
-        readings[id]++;
-        long rounding = (long) ROUNDING_ATOMS * (account.end() - account.first());
-        long spare = account.equity() - account.maintenance() - rounding;
-        double reach = TRUSTED_SHARE * spare / Math.max(1.0, (double) account.gross() + account.maintenance());
-        boolean safe = rounding == 0 ? spare >= 0 : reach >= SHORTEST_REACH;
-        long unrealised = 0;
-        for (int index = account.first(); index < account.end(); index++) {
-            Readings.Position position = from.position(index);
-            unrealised += position.unrealised();
-            add(id, position, safe ? reach * position.mark() : Double.POSITIVE_INFINITY);
-        }
-        cash[id] = (double) (account.equity() - unrealised);
-        equity[id] = (double) account.equity();
-        gross[id] = (double) account.gross();
-        return safe;
-    }
-
-    /** Orders need more margin as the mark rises, so a long that has some can be endangered either way. */
-    private void add(int accountId, Readings.Position position, double distance) {
-        if (books[position.instrumentId()] == null) {
-            books[position.instrumentId()] = new Book();
-        }
-        Book book = books[position.instrumentId()];
-        book.onPrice(position.mark(), position.fundingIndex());
-        if (position.size() > 0) {
-            book.onFall.add(accountId, book.fallen() + distance, position, true);
-        }
-        if (position.size() < 0 || position.hasOrders()) {
-            book.onRise.add(accountId, book.risen() + distance, position, position.size() < 0);
+    /** @param positions those that have only orders included */
+    record Margin(long equity, long maintenance, long gross, int positions) {
+        boolean isInDistress() {
+            return equity < maintenance;
         }
     }
 
-    void onPrice(int instrumentId, long mark, long fundingIndex, IntConsumer endangered) {
-        Book book = books[instrumentId];
-        if (book != null) {
-            book.onPrice(mark, fundingIndex);
-            book.onFall.fire(book.fallen(), endangered);
-            book.onRise.fire(book.risen(), endangered);
+    private final PerpetualView[] perpetuals = new PerpetualView[Core.MAX_INSTRUMENT_ID + 1];
+    private final Positions positions = new Positions();
+    private final IntConsumer onChanged;
+    private final IntConsumer onLiquidated;
+    /** Two words for each account ID: its cash, and twice its count of liquidations, plus one if it has orders. */
+    private long[] accounts = new long[0];
+
+    private int highestAccountId;
+
+    /** The listeners must not read this copy, since it is in the middle of a change. */
+    Holdings(IntConsumer onChanged, IntConsumer onLiquidated) {
+        this.onChanged = onChanged;
+        this.onLiquidated = onLiquidated;
+    }
+
+    @Override
+    public void onAccount(int accountId, long cash, boolean hasOrders, long liquidationCount, boolean whole) {
+        if (2 * accountId >= accounts.length) {
+            accounts = Arrays.copyOf(accounts, 4 * Integer.highestOneBit(accountId));
+        }
+        highestAccountId = Math.max(highestAccountId, accountId);
+        if (liquidationCount != liquidationCount(accountId)) {
+            onLiquidated.accept(accountId);
+        }
+        accounts[2 * accountId] = cash;
+        accounts[2 * accountId + 1] = 2 * liquidationCount + (hasOrders ? 1 : 0);
+        onChanged.accept(accountId);
+        positions.moveTo(accountId);
+        if (whole) {
+            positions.clear();
         }
     }
 
-    /** Brings every account's leverage up to the newest prices, for {@link #rank}. */
-    void revalue() {
-        System.arraycopy(cash, 0, equity, 0, cash.length);
-        Arrays.fill(gross, 0);
-        Triggers.HolderVisitor count = (accountId, size, cost, value, profit) -> {
-            equity[accountId] += profit;
-            gross[accountId] += value;
-        };
-        for (Book book : books) {
-            if (book != null) {
-                book.onFall.forEachHolder(book.mark, book.fundingIndex, count);
-                book.onRise.forEachHolder(book.mark, book.fundingIndex, count);
+    @Override
+    public void onPosition(int instrumentId, long size, long cost, long paidFundingIndex, long exposure) {
+        if (exposure == 0) {
+            positions.remove(instrumentId);
+        } else {
+            positions.put(instrumentId, size, cost, paidFundingIndex, exposure);
+        }
+    }
+
+    void onPerpetual(PerpetualView perpetual) {
+        perpetuals[perpetual.id()] = perpetual;
+    }
+
+    /** Null for a moment after it has been listed. Until then its positions do not count. */
+    PerpetualView perpetual(int instrumentId) {
+        return perpetuals[instrumentId];
+    }
+
+    int highestAccountId() {
+        return highestAccountId;
+    }
+
+    long liquidationCount(int accountId) {
+        return accounts[2 * accountId + 1] >>> 1;
+    }
+
+    boolean hasOrders(int accountId) {
+        return (accounts[2 * accountId + 1] & 1) != 0;
+    }
+
+    long size(int accountId, int instrumentId) {
+        positions.moveTo(accountId);
+        int index = positions.indexOf(instrumentId);
+        return index < 0 ? 0 : positions.size(index);
+    }
+
+    Margin margin(int accountId) {
+        long equity = accounts[2 * accountId];
+        long maintenance = 0;
+        long gross = 0;
+        int count = positions.moveTo(accountId);
+        for (int index = 0; index < count; index++) {
+            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
+            if (perpetual != null) {
+                maintenance += perpetual.maintenance(positions.exposure(index));
+                if (positions.size(index) != 0) {
+                    equity += unrealised(perpetual, index);
+                    gross += perpetual.value(Math.abs(positions.size(index)));
+                }
             }
         }
+        return new Margin(equity, maintenance, gross, count);
     }
 
-    Ranking rank(BookSide side, ScoredHolders scratch) {
-        scratch.clear();
-        Book book = books[side.instrumentId()];
-        if (book != null) {
-            Triggers holders = side.sign() > 0 ? book.onFall : book.onRise;
-            holders.forEachHolder(
-                    book.mark,
-                    book.fundingIndex,
-                    (id, size, cost, value, profit) ->
-                            scratch.add(id, Ranking.score(profit, cost, gross[id], equity[id]), size));
+    long initialMargin(int accountId) {
+        long initial = 0;
+        for (int index = positions.moveTo(accountId) - 1; index >= 0; index--) {
+            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
+            initial += perpetual == null ? 0 : perpetual.initial(positions.exposure(index));
         }
-        return scratch.rank(side);
+        return initial;
     }
 
-    private void makeRoomFor(int accountId) {
-        if (accountId >= readings.length) {
-            int length = 2 * Integer.highestOneBit(accountId);
-            readings = Arrays.copyOf(readings, length);
-            cash = Arrays.copyOf(cash, length);
-            equity = Arrays.copyOf(equity, length);
-            gross = Arrays.copyOf(gross, length);
+    List<Position> positions(int accountId) {
+        int count = positions.moveTo(accountId);
+        List<Position> held = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
+            long size = positions.size(index);
+            if (perpetual != null && size != 0) {
+                held.add(new Position(perpetual, size, Math.max(1, perpetual.value(Math.abs(size)))));
+            }
         }
+        return held;
+    }
+
+    /** Scores those of the account's positions that are on a side which is being ranked. Returns how many it has in all. */
+    int score(int accountId, ScoredHolders[] bySide) {
+        int count = positions.moveTo(accountId);
+        Margin margin = null;
+        for (int index = 0; index < count; index++) {
+            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
+            long size = positions.size(index);
+            ScoredHolders holders = size == 0 ? null : bySide[BookSide.index(positions.instrumentId(index), size)];
+            if (holders != null) {
+                margin = margin == null ? margin(accountId) : margin;
+                double cost = Math.abs((double) positions.cost(index));
+                holders.add(
+                        accountId,
+                        Ranking.score((double) unrealised(perpetual, index), cost, (double) margin.gross(), (double)
+                                margin.equity()));
+            }
+        }
+        return count;
+    }
+
+    private long unrealised(PerpetualView perpetual, int index) {
+        return perpetual.unrealised(positions.size(index), positions.cost(index), positions.paidFundingIndex(index));
     }
 }

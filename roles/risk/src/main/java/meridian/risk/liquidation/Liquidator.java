@@ -1,11 +1,7 @@
 package meridian.risk.liquidation;
 
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import meridian.core.Core;
 import meridian.core.trading.Liquidations;
 import meridian.platform.Admin;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -17,21 +13,21 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Finds accounts below their maintenance margin and proposes their liquidation. The core judges each proposal afresh,
  * so one that is late or made twice does no harm, and risk replicas need not know of each other.
  *
- * <p>It reads the core only through looks: in each step one for the {@link MarginWatch}, one for a ranking, and a few accounts. Their
- * answers are certified, which matters because the core cannot check the ranking of counterparties.
+ * <p>It works on its own copy of the {@link Holdings}, so the core's thread only tells it what has changed. That is certified, which
+ * matters because the core cannot check the ranking of counterparties.
  *
  * <p>It goes on while its replica is behind, since in a falling market every replica may be. After a second of that, it also asks the core to call the roll.
  */
 public final class Liquidator {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    /** A replica that is behind needs its core's thread for catching up, and rankings are what takes most of it. */
-    private static final int STEPS_PER_RANKING_WHILE_BEHIND = 4;
+    /** A thread that has had to wait for a processor makes up for so many steps. */
+    private static final int MOST_STEPS_AT_ONCE = 8;
     /** Until then, what it sees is too recent for an account to have gone from its maintenance margin to half of that. */
     private static final long LONG_BEHIND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int REVIEWS_PER_STEP = 384;
-    /** Being looked at, or waiting for their proposal's turn. */
-    private static final int MOST_UNDER_REVIEW = 4_096;
+    /** One in so many goes to an account that is not urgent. */
+    private static final int TURNS_PER_OTHER = 8;
     /** 96,000 a second, so that 25,000 accounts which one price has put under all have a turn within half a second. */
     private static final int MESSAGES_PER_STEP = 192;
     /** Each lets the core look at a thousand accounts, and liquidate some hundreds. */
@@ -41,25 +37,21 @@ public final class Liquidator {
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final Proposal ROLL_CALL = new Proposal(Liquidations.ROLL_CALL, 0, 0, 0, new int[0]);
-    /** About what can be sent before the first result is back. The accounts under review share it. */
+    /** About what can be sent before the first result is back. The urgent accounts share it. */
     private static final int MESSAGES_PER_ROUND_TRIP = 512;
     /** As many as one position may take anyway, so that decoys cannot slow an account that has many. */
     private static final int LEAST_SHARE = 32;
 
     private static final long COUNT_BITS = 0xFFFF_FFFFL;
 
-    /** @param distress null if the account is healthy */
-    private record Review(DistressedAccount account, Distress distress, List<Proposal> proposals) {}
-
     private final Proposer proposer;
-    private final Looks looks;
+    private final Holdings holdings = new Holdings(this::onChanged, this::onLiquidated);
+    private final NewsFeed feed;
     private final MarginWatch watch;
     private final DeleveragingQueues deleveraging;
     private final EmptyBooks emptyBooks;
     private final ReviewQueue urgent = new ReviewQueue();
     private final ReviewQueue others = new ReviewQueue();
-    /** In order of arrival. The review queues have seen to the turns, and any precedence here would undo that. */
-    private final Queue<Review> unsent = new ArrayDeque<>();
 
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
@@ -70,8 +62,9 @@ public final class Liquidator {
     private long stepAtNanos;
     private long currentAtNanos;
     private long calledRollNanos;
-    private long stepsBehind;
-    private int underReview;
+    private int accounts;
+    private int turns;
+    private boolean hasWorkLeft;
     private int messagesLeft;
 
     public Liquidator(ReplicaContext replica) {
@@ -83,12 +76,11 @@ public final class Liquidator {
 
     public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
-        looks = new Looks(proposer, nowNanos);
-        Holdings holdings = new Holdings();
-        watch = new MarginWatch(looks, holdings, this::onDistress, nowNanos);
-        deleveraging = new DeleveragingQueues(holdings, new RankingPass(looks, watch));
-        emptyBooks = new EmptyBooks(
-                looks, account -> urgent.holds(account) || others.holds(account), this::awaitTurn, nowNanos);
+        feed = new NewsFeed(proposer, this::onNews, nowNanos);
+        watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
+        deleveraging = new DeleveragingQueues(holdings, nowNanos);
+        emptyBooks =
+                new EmptyBooks(holdings, account -> urgent.holds(account) || others.holds(account), this::awaitTurn);
         stepAtNanos = nowNanos;
         calledRollNanos = nowNanos;
         currentAtNanos = nowNanos;
@@ -96,45 +88,42 @@ public final class Liquidator {
 
     /** Returns the proposals sent. Looking does not count as work, so that an idle replica sleeps between steps. */
     public int poll(long nowNanos) {
-        boolean current = proposer.current();
-        currentAtNanos = current ? nowNanos : currentAtNanos;
-        if (nowNanos - stepAtNanos >= STEP_NANOS) {
-            stepAtNanos = nowNanos;
-            messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
-            callRoll(nowNanos);
-            if (looks.hasRoom(current, nowNanos)) {
-                step(current, nowNanos);
-            }
-            distressedCount.lazySet(distressed());
+        currentAtNanos = proposer.current() ? nowNanos : currentAtNanos;
+        long steps = Math.min((nowNanos - stepAtNanos) / STEP_NANOS, hasWorkLeft ? MOST_STEPS_AT_ONCE : 1);
+        if (steps <= 0) {
+            return 0;
         }
-        return send();
+        stepAtNanos = nowNanos;
+        long proposedBefore = proposed.get();
+        feed.step(nowNanos, distressed() > 0);
+        callRoll(nowNanos);
+        for (; steps > 0; steps--) {
+            messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
+            watch.step(nowNanos);
+            deleveraging.step(nowNanos);
+            boolean reviewsAreLeft = proposer.hasRoom() && reviewSome(nowNanos);
+            hasWorkLeft = reviewsAreLeft || watch.isInPass() || deleveraging.hasWorkLeft();
+        }
+        distressedCount.lazySet(distressed());
+        return (int) (proposed.get() - proposedBefore);
     }
 
     /** How long it can do without a poll. */
     public long idleNanos() {
-        return distressed() == 0 && currentAtNanos - stepAtNanos >= 0
-                ? Math.max(STEP_NANOS, watch.idleNanos(stepAtNanos))
+        return distressed() == 0 && !hasWorkLeft && !watch.isPassDue() && currentAtNanos - stepAtNanos >= 0
+                ? Math.max(STEP_NANOS, feed.idleNanos(stepAtNanos))
                 : STEP_NANOS;
     }
 
+    long seenNanos() {
+        return watch.seenNanos();
+    }
+
     private void callRoll(long nowNanos) {
-        long intervalNanos = Math.max(ROLL_CALL_NANOS, TURN_NANOS / Math.max(1, watch.accounts()));
+        long intervalNanos = Math.max(ROLL_CALL_NANOS, TURN_NANOS / Math.max(1, accounts));
         if (isLongBehind(nowNanos) && nowNanos - calledRollNanos >= intervalNanos && proposer.hasRoom()) {
             calledRollNanos = nowNanos;
             send(ROLL_CALL);
-        }
-    }
-
-    private void step(boolean current, long nowNanos) {
-        watch.step(nowNanos, distressed() > 0);
-        if (current) {
-            emptyBooks.step(nowNanos, distressed());
-        }
-        if (current || ++stepsBehind % STEPS_PER_RANKING_WHILE_BEHIND == 0) {
-            deleveraging.step(nowNanos);
-        }
-        if (proposer.hasRoom()) {
-            beginReviews(nowNanos);
         }
     }
 
@@ -146,76 +135,73 @@ public final class Liquidator {
         return urgent.size() + others.size();
     }
 
+    private void onNews(News news) {
+        accounts = news.accounts;
+        watch.onNews(news);
+        if (!news.perpetuals.isEmpty()) {
+            emptyBooks.onPrices(stepAtNanos, distressed());
+        }
+    }
+
+    private void onChanged(int accountId) {
+        watch.onChanged(accountId);
+    }
+
+    private void onLiquidated(int accountId) {
+        DistressedAccount ifUrgent = urgent.find(accountId);
+        DistressedAccount account = ifUrgent != null ? ifUrgent : others.find(accountId);
+        if (account != null && account.onLiquidated()) {
+            awaitTurn(account);
+        }
+    }
+
     /** An account that has become urgent, or has grown, starts afresh, which ends any rest. */
     private void onDistress(Distress found) {
-        ReviewQueue queue = found.urgent() || urgent.has(found.accountId()) ? urgent : others;
+        ReviewQueue queue = found.urgent() || urgent.find(found.accountId()) != null ? urgent : others;
         if (queue.lacks(found)) {
             others.remove(found.accountId());
-            queue.add(new DistressedAccount(deleveraging, found.accountId(), stepAtNanos), found);
+            queue.add(new DistressedAccount(holdings, deleveraging, found.accountId(), stepAtNanos), found);
         }
     }
 
-    /** In turn, so that an account that cannot be closed keeps no other waiting. The urgent get most of the turns. */
-    private void beginReviews(long nowNanos) {
-        int room = Math.min(REVIEWS_PER_STEP, MOST_UNDER_REVIEW - underReview);
-        List<DistressedAccount> accounts = urgent.nextDue(room - room / 8, nowNanos);
-        accounts.addAll(others.nextDue(room - accounts.size(), nowNanos));
-        if (!accounts.isEmpty()) {
-            underReview += accounts.size();
-            int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / underReview);
-            accounts.forEach(account -> account.beginReview(nowNanos, share, nowNanos == currentAtNanos, distressed()));
-            boolean longBehind = isLongBehind(nowNanos);
-            looks.ask(
-                    core -> accounts.stream()
-                            .map(account -> review(core, account, longBehind, nowNanos))
-                            .toList(),
-                    reviews -> reviews.forEach(this::onReview));
-        }
+    private void forget(int accountId) {
+        urgent.remove(accountId);
+        others.remove(accountId);
     }
 
-    private static Review review(Core core, DistressedAccount account, boolean longBehind, long nowNanos) {
-        Distress distress = Distress.of(core, account.id());
+    /** In turn, so that an account that cannot be closed keeps no other waiting. Returns whether more may be due. */
+    private boolean reviewSome(long nowNanos) {
+        for (int left = REVIEWS_PER_STEP; left > 0 && messagesLeft > 0; left--) {
+            turns = (turns + 1) % TURNS_PER_OTHER;
+            DistressedAccount account = (turns == 0 ? others : urgent).nextDue(nowNanos);
+            account = account != null ? account : (turns == 0 ? urgent : others).nextDue(nowNanos);
+            if (account == null) {
+                return false;
+            }
+            review(account, nowNanos);
+        }
+        return true;
+    }
+
+    private void review(DistressedAccount account, long nowNanos) {
+        Distress distress = watch.judgeNow(account.id());
         if (distress == null) {
-            return new Review(account, null, List.of());
+            forget(account.id());
+            return;
         }
-        return new Review(
-                account, distress, account.review(core, longBehind ? distress.atWorst() : distress, nowNanos));
-    }
-
-    private void onReview(Review review) {
-        DistressedAccount account = review.account();
-        if (review.distress() == null) {
-            urgent.remove(account);
-            others.remove(account);
-        } else if (review.distress().urgent() ? others.remove(account) : urgent.remove(account)) {
-            (review.distress().urgent() ? urgent : others).add(account, review.distress());
+        if (distress.urgent() ? others.remove(account) : urgent.remove(account)) {
+            (distress.urgent() ? urgent : others).add(account, distress);
         }
-        if (review.proposals().isEmpty()) {
-            endReview(account);
-        } else {
-            unsent.add(review);
-        }
-    }
-
-    private void endReview(DistressedAccount account) {
-        account.endReview(emptyBooks);
+        int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / Math.max(1, urgent.size()));
+        account.review(isLongBehind(nowNanos) ? distress.atWorst() : distress, share, distressed(), nowNanos)
+                .forEach(this::send);
+        account.awaitOrders(emptyBooks);
         awaitTurn(account);
-        underReview--;
     }
 
     private void awaitTurn(DistressedAccount account) {
         urgent.awaitTurn(account);
         others.awaitTurn(account);
-    }
-
-    private int send() {
-        int before = messagesLeft;
-        while (messagesLeft > 0 && !unsent.isEmpty()) {
-            Review next = unsent.remove();
-            endReview(next.account());
-            next.proposals().forEach(this::send);
-        }
-        return before - messagesLeft;
     }
 
     private void send(Proposal proposal) {

@@ -1,149 +1,186 @@
 package meridian.risk.liquidation;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import meridian.core.view.PerpetualView;
 
 /**
- * Finds the accounts that are below their maintenance margin, with work that follows the trading and not the number of accounts.
+ * Tells when an account falls below its maintenance margin or half of that, or recovers, without working out every margin at each price.
  *
- * <p>Each account is either <i>guarded</i> by the price levels in {@link Holdings}, and costs the core nothing, or <i>unguarded</i>, and
- * checked in every pass. It loses its guard when it changes or a price reaches one of its levels, and gets a new one when it is read in full
- * and found safe. One with n positions is read at most in every nth pass, so a busy account costs little more than its checks.
+ * <p>The <i>drift</i> adds up, over each set of prices, the largest share by which any mark has moved together with its funding. While it
+ * grows by {@code d}, an account's equity less maintenance changes by at most {@code exp(d) - 1} of its gross value and maintenance together.
+ * So each account is left alone until the drift could have carried it across one of those lines, or it has changed.
  */
 final class MarginWatch {
-    private static final long PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long SURVEY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    /** 20,000 records a second are more than price feeds alone send. Below that, with nobody in distress, the replica may sleep for a whole pass. */
-    private static final long NANOS_PER_RECORD_WHEN_BUSY = 50_000;
+    /** A busy account changes many times in this time, and is judged once. */
+    private static final long CHANGES_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private static final int ACCOUNTS_PER_LOOK = 1_024;
-    /** Or prices that swing to and fro could keep a pass from ending. */
-    private static final int MOST_ENDANGERED_PER_LOOK = 768;
+    /** Accounts and their positions together. */
+    private static final int ROWS_PER_STEP = 32_768;
+    /** The most by which rounding can change one position's profit and margin together. */
+    private static final int ROUNDING_ATOMS = 8;
+    /** The rest of a distance is left for the errors of floating point. */
+    private static final double TRUSTED_SHARE = 0.999;
 
+    private static final double FUNDING_UNITS_PER_PRICE = 1e6;
+    private static final double BEYOND_EVERY_REACH = 1;
+    private static final double AT_ONCE = -1;
+    private static final int GROUP = 64;
     private static final int BETWEEN_PASSES = -1;
 
-    private final Looks looks;
     private final Holdings holdings;
     private final Consumer<Distress> onDistress;
-    private final Survey survey = new Survey();
-    private final Deque<Inspection> spareInspections = new ArrayDeque<>();
-    private final BitSet unguarded = new BitSet();
-    /** Those of them that a price has reached. They do not wait for a pass. */
-    private final BitSet endangered = new BitSet();
+    private final IntConsumer onRecovered;
+    private final BitSet changed = new BitSet();
+    private final BitSet distressed = new BitSet();
+    /** By account ID, the drift beyond which it is judged again. */
+    private double[] limits = new double[0];
+    /** For each group of IDs, no more than the lowest of those. */
+    private double[] groupLimits = new double[0];
 
-    private final IntConsumer endanger = this::endanger;
-    private int[] passesBeforeReading = new int[0];
-    private int nextEndangered;
-    private int nextInPass = BETWEEN_PASSES;
-    private long passAtNanos;
-    private long surveyAtNanos;
-    private boolean surveying;
-    private boolean busy;
-    private int accounts;
+    private double drift;
+    private boolean passIsDue;
+    private int nextGroup = BETWEEN_PASSES;
+    private long changesAtNanos;
+    private long newsNanos;
+    private long passNanos;
+    private long seenNanos;
 
-    MarginWatch(Looks looks, Holdings holdings, Consumer<Distress> onDistress, long nowNanos) {
-        this.looks = looks;
+    MarginWatch(Holdings holdings, Consumer<Distress> onDistress, IntConsumer onRecovered, long nowNanos) {
         this.holdings = holdings;
         this.onDistress = onDistress;
-        passAtNanos = nowNanos - PASS_NANOS;
-        surveyAtNanos = nowNanos - PASS_NANOS;
+        this.onRecovered = onRecovered;
+        changesAtNanos = nowNanos - CHANGES_NANOS;
     }
 
-    void step(long nowNanos, boolean anyDistressed) {
-        long sinceSurveyNanos = nowNanos - surveyAtNanos;
-        if (!surveying && sinceSurveyNanos >= (busy || anyDistressed ? SURVEY_NANOS : PASS_NANOS)) {
-            surveying = true;
-            surveyAtNanos = nowNanos;
-            looks.ask(survey::take, taken -> onSurvey(sinceSurveyNanos));
+    void onChanged(int accountId) {
+        changed.set(accountId);
+    }
+
+    void onNews(News news) {
+        double largestMove = 0;
+        for (PerpetualView perpetual : news.perpetuals) {
+            largestMove = Math.max(largestMove, move(holdings.perpetual(perpetual.id()), perpetual));
+            holdings.onPerpetual(perpetual);
         }
-        if (hasAccountsDue()) {
-            inspect();
+        drift = largestMove == 0 ? drift : Math.nextUp(drift + largestMove);
+        news.passOn(holdings);
+        passIsDue = true;
+        newsNanos = news.complete ? news.timeNanos : newsNanos;
+    }
+
+    void step(long nowNanos) {
+        if (nextGroup == BETWEEN_PASSES && passIsDue) {
+            beginPass(nowNanos);
         }
-    }
-
-    /** How long it has nothing to do, unless an answer comes or somebody is in distress. */
-    long idleNanos(long nowNanos) {
-        return hasAccountsDue() ? 0 : surveyAtNanos + (busy ? SURVEY_NANOS : PASS_NANOS) - nowNanos;
-    }
-
-    int accounts() {
-        return accounts;
-    }
-
-    /** Adds the accounts that {@link Holdings} may not have as they now are. */
-    void addUnguardedTo(BitSet accounts) {
-        accounts.or(unguarded);
-    }
-
-    void onReadings(Readings readings) {
-        for (int index = 0; index < readings.accounts(); index++) {
-            Readings.Account account = readings.account(index);
-            unguarded.set(account.id(), !holdings.update(account, readings));
-            passesBeforeReading[account.id()] = account.end() - account.first() - 1;
+        for (int rows = 0; nextGroup != BETWEEN_PASSES && rows < ROWS_PER_STEP; ) {
+            if (nextGroup == groupLimits.length) {
+                nextGroup = BETWEEN_PASSES;
+                seenNanos = passNanos;
+            } else {
+                rows += groupLimits[nextGroup] < drift ? judgeGroup(nextGroup) : 0;
+                nextGroup++;
+            }
         }
     }
 
-    private boolean hasAccountsDue() {
-        return nextInPass != BETWEEN_PASSES || !endangered.isEmpty();
+    boolean isPassDue() {
+        return passIsDue;
     }
 
-    private void onSurvey(long sinceLastNanos) {
-        surveying = false;
-        accounts = survey.accounts;
-        busy = survey.records >= sinceLastNanos / NANOS_PER_RECORD_WHEN_BUSY;
-        unguarded.or(survey.touched);
-        if (unguarded.length() > passesBeforeReading.length) {
-            passesBeforeReading = Arrays.copyOf(passesBeforeReading, 2 * Integer.highestOneBit(unguarded.length()));
-        }
-        for (int id = 1; id < survey.marks.length; id++) {
-            holdings.onPrice(id, survey.marks[id], survey.fundingIndexes[id], endanger);
-        }
-        if (nextInPass == BETWEEN_PASSES && surveyAtNanos - passAtNanos >= PASS_NANOS) {
-            passAtNanos = surveyAtNanos;
-            nextInPass = unguarded.nextSetBit(0);
-        }
+    boolean isInPass() {
+        return nextGroup != BETWEEN_PASSES;
     }
 
-    private void endanger(int accountId) {
-        if (!unguarded.get(accountId)) {
-            unguarded.set(accountId);
-            endangered.set(accountId);
-        }
+    /** For an account that has been found in distress. Returns null if it has recovered, and tells no listener. */
+    Distress judgeNow(int accountId) {
+        Holdings.Margin margin = holdings.margin(accountId);
+        setLimit(accountId, margin);
+        distressed.set(accountId, margin.isInDistress());
+        return margin.isInDistress() ? new Distress(accountId, margin) : null;
     }
 
-    private void inspect() {
-        Inspection next = spareInspections.isEmpty() ? new Inspection() : spareInspections.pop();
-        while (next.toCheck.size() < MOST_ENDANGERED_PER_LOOK && !endangered.isEmpty()) {
-            int later = endangered.nextSetBit(nextEndangered);
-            nextEndangered = later >= 0 ? later : endangered.nextSetBit(0);
-            endangered.clear(nextEndangered);
-            include(nextEndangered, next);
-        }
-        while (next.toCheck.size() < ACCOUNTS_PER_LOOK && nextInPass != BETWEEN_PASSES) {
-            include(nextInPass, next);
-            nextInPass = unguarded.nextSetBit(nextInPass + 1);
-        }
-        looks.ask(next::take, this::onInspection);
+    /** The venue time of the newest state that a whole pass has gone over, or 0. */
+    long seenNanos() {
+        return seenNanos;
     }
 
-    private void include(int accountId, Inspection inspection) {
-        inspection.toCheck.addInt(accountId);
-        if (passesBeforeReading[accountId] > 0) {
-            passesBeforeReading[accountId]--;
-        } else {
-            inspection.toRead.addInt(accountId);
+    private void beginPass(long nowNanos) {
+        passIsDue = false;
+        nextGroup = 0;
+        passNanos = newsNanos;
+        if (nowNanos - changesAtNanos >= CHANGES_NANOS) {
+            changesAtNanos = nowNanos;
+            makeRoom();
+            for (int id = changed.nextSetBit(0); id >= 0; id = changed.nextSetBit(id + 1)) {
+                limits[id] = groupLimits[id / GROUP] = AT_ONCE;
+            }
+            changed.clear();
         }
     }
 
-    private void onInspection(Inspection taken) {
-        taken.distressed.forEach(onDistress);
-        onReadings(taken.readings);
-        taken.clear();
-        spareInspections.push(taken);
+    private int judgeGroup(int group) {
+        int rows = 0;
+        double lowest = Double.POSITIVE_INFINITY;
+        for (int id = group * GROUP; id < (group + 1) * GROUP; id++) {
+            rows += limits[id] < drift ? judge(id) : 0;
+            lowest = Math.min(lowest, limits[id]);
+        }
+        groupLimits[group] = lowest;
+        return rows;
+    }
+
+    private int judge(int accountId) {
+        Holdings.Margin margin = holdings.margin(accountId);
+        setLimit(accountId, margin);
+        if (margin.isInDistress()) {
+            distressed.set(accountId);
+            onDistress.accept(new Distress(accountId, margin));
+        } else if (distressed.get(accountId)) {
+            distressed.clear(accountId);
+            onRecovered.accept(accountId);
+        }
+        return 1 + margin.positions();
+    }
+
+    private void setLimit(int accountId, Holdings.Margin margin) {
+        limits[accountId] = margin.positions() == 0 ? Double.POSITIVE_INFINITY : drift + reach(margin);
+        groupLimits[accountId / GROUP] = Math.min(groupLimits[accountId / GROUP], limits[accountId]);
+    }
+
+    /** The share that it returns for a distance {@code r} is {@code r / (1 + r)}, which is under {@code ln(1 + r)}. */
+    private static double reach(Holdings.Margin margin) {
+        double equity = (double) margin.equity();
+        double maintenance = (double) margin.maintenance();
+        double nearest = Math.min(Math.abs(equity - maintenance), Math.abs(equity - maintenance / 2));
+        double distance = Math.max(0, TRUSTED_SHARE * nearest - (double) ROUNDING_ATOMS * margin.positions());
+        return distance / (1 + distance + (double) margin.gross() + maintenance);
+    }
+
+    private static double move(PerpetualView before, PerpetualView now) {
+        if (before == null || !before.terms().equals(now.terms())) {
+            return BEYOND_EVERY_REACH;
+        }
+        double funding = Math.abs((double) (now.fundingIndex() - before.fundingIndex())) / FUNDING_UNITS_PER_PRICE;
+        return Math.min(
+                BEYOND_EVERY_REACH, ((double) Math.abs(now.mark() - before.mark()) + funding) / (double) before.mark());
+    }
+
+    private void makeRoom() {
+        int groups = holdings.highestAccountId() / GROUP + 1;
+        if (groups > groupLimits.length) {
+            int length = 2 * Integer.highestOneBit(groups);
+            limits = extended(limits, length * GROUP);
+            groupLimits = extended(groupLimits, length);
+        }
+    }
+
+    private static double[] extended(double[] limits, int length) {
+        double[] longer = Arrays.copyOf(limits, length);
+        Arrays.fill(longer, limits.length, length, Double.POSITIVE_INFINITY);
+        return longer;
     }
 }

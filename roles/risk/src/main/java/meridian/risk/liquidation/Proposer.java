@@ -1,10 +1,8 @@
 package meridian.risk.liquidation;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.core.Core;
-import meridian.platform.Clock;
 import meridian.replica.ReplicaContext;
 import org.agrona.DirectBuffer;
 
@@ -16,19 +14,13 @@ public interface Proposer {
     /** As {@link ReplicaContext#ask}, except that the answer may come at once. */
     <T> void ask(Function<Core, T> look, Consumer<T> answer);
 
-    /** How much of the core's thread its looks have taken so far. */
-    default long lookedNanos() {
-        return 0;
-    }
-
     boolean hasRoom();
 
     void propose(DirectBuffer message);
 
     static Proposer of(ReplicaContext replica) {
-        Clock clock = replica.node().clock();
-        Routes routes = new Routes(replica.ingress(), replica.patientIngress(), clock);
-        AtomicLong lookedNanos = new AtomicLong();
+        Routes routes = new Routes(
+                replica.ingress(), replica.patientIngress(), replica.node().clock());
         return new Proposer() {
             @Override
             public boolean current() {
@@ -37,19 +29,7 @@ public interface Proposer {
 
             @Override
             public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
-                replica.ask(
-                        core -> {
-                            long startNanos = clock.nanoTime();
-                            T seen = look.apply(core);
-                            lookedNanos.addAndGet(clock.nanoTime() - startNanos);
-                            return seen;
-                        },
-                        answer);
-            }
-
-            @Override
-            public long lookedNanos() {
-                return lookedNanos.get();
+                replica.ask(look, answer);
             }
 
             @Override

@@ -1,12 +1,11 @@
 package meridian.risk.liquidation;
 
-import meridian.core.Core;
 import meridian.protocol.sbe.LiquidateEncoder;
 import org.agrona.collections.IntArrayList;
 
 /**
  * The holders of one side of a perpetual, most profitable and most leveraged first. It remembers how much of each position it has
- * handed out, so that proposals which are on their way together do not all name the same few. Once made, only looks may touch it.
+ * handed out, so that proposals which are on their way together do not all name the same few.
  */
 final class Ranking {
     static final int NAMES_PER_MESSAGE = LiquidateEncoder.counterpartiesLength();
@@ -16,17 +15,8 @@ final class Ranking {
     /** Bounds the search for holders that are large enough. */
     private static final int MOST_PASSED_OVER = 4_096;
 
-    record BookSide(int instrumentId, int sign) {
-        static BookSide opposing(int instrumentId, long size) {
-            return new BookSide(instrumentId, -Long.signum(size));
-        }
-
-        long heldBy(Core core, int accountId) {
-            return sign * core.positionSize(accountId, instrumentId);
-        }
-    }
-
     private final BookSide side;
+    private final Holdings holdings;
     // By place in the order of score.
     private final int[] accountIds;
     private final long[] left;
@@ -37,22 +27,14 @@ final class Ranking {
     private int firstByScore;
     private int firstBySize;
     private int takes;
-    private int penaltyBps = -1;
 
-    Ranking(BookSide side, int[] accountIds, long[] sizes, int[] bySize) {
+    Ranking(BookSide side, Holdings holdings, int[] accountIds, long[] sizes, int[] bySize) {
         this.side = side;
+        this.holdings = holdings;
         this.accountIds = accountIds;
         this.bySize = bySize;
         left = sizes;
         namedIn = new int[sizes.length];
-    }
-
-    /** The core closes enough to pay the penalty too. If that were not handed out, later proposals would name holders who have gone. */
-    double penaltyRate(Core core) {
-        if (penaltyBps < 0) {
-            penaltyBps = core.instrument(side.instrumentId()).listing().liquidationFeeBps();
-        }
-        return penaltyBps / 1e4;
     }
 
     int holders() {
@@ -83,11 +65,11 @@ final class Ranking {
      *
      * @param fillInOrder if not, the rest of the last message is left free
      */
-    int[] take(Core core, long size, long least, long most, boolean fillInOrder) {
+    int[] take(long size, long least, long most, boolean fillInOrder) {
         while (firstByScore < left.length && left[firstByScore] == 0) {
             firstByScore++;
         }
-        Names names = new Names(core, least, most, fillInOrder);
+        Names names = new Names(least, most, fillInOrder);
         int end = Math.min(left.length, firstByScore + MOST_PASSED_OVER);
         for (int place = firstByScore; place < end && !names.areEnough(); place++) {
             names.offer(place, size / SMALLEST_SHARE);
@@ -102,15 +84,13 @@ final class Ranking {
     private final class Names {
         private final IntArrayList ids = new IntArrayList();
         private final int take = ++takes;
-        private final Core core;
         private final long least;
         private final long most;
         private final boolean fillInOrder;
         private long handedOut;
 
-        Names(Core core, long least, long most, boolean fillInOrder) {
+        Names(long least, long most, boolean fillInOrder) {
             this.fillInOrder = fillInOrder;
-            this.core = core;
             this.least = least;
             this.most = Math.max(least, most);
         }
@@ -124,7 +104,7 @@ final class Ranking {
             if (left[place] <= tooLittle || namedIn[place] == take) {
                 return;
             }
-            left[place] = Math.max(0, Math.min(left[place], side.heldBy(core, accountIds[place])));
+            left[place] = Math.min(left[place], side.heldBy(holdings, accountIds[place]));
             if (left[place] > tooLittle) {
                 long quantity = Math.min(left[place], most - handedOut);
                 left[place] -= quantity;

@@ -1,6 +1,5 @@
 package meridian.risk.liquidation;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -19,7 +18,7 @@ final class ReviewQueue {
     private static final Comparator<Place> SOONEST_DUE =
             (one, other) -> Long.signum(one.dueAtNanos() - other.dueAtNanos());
 
-    /** An account under review is in none. A place that has been given up stays until it is due, and is then dropped. */
+    /** A place that has been given up stays until it is due, and is then dropped. */
     private final List<Queue<Place>> classes = Stream.<Queue<Place>>generate(() -> new PriorityQueue<>(SOONEST_DUE))
             .limit(CLASSES)
             .toList();
@@ -29,8 +28,10 @@ final class ReviewQueue {
 
     private record Place(DistressedAccount account, int sizeClass, long dueAtNanos) {}
 
-    boolean has(int accountId) {
-        return places.containsKey(accountId);
+    /** Null if it is not here. */
+    DistressedAccount find(int accountId) {
+        Place place = places.get(accountId);
+        return place == null ? null : place.account();
     }
 
     boolean holds(DistressedAccount account) {
@@ -53,24 +54,21 @@ final class ReviewQueue {
     /** For the end of a review or of a rest. It does nothing unless the account belongs here. */
     void awaitTurn(DistressedAccount account) {
         Place place = places.get(account.id());
-        if (place != null && place.account() == account && !account.isUnderReview()) {
+        if (place != null && place.account() == account) {
             Place next = new Place(account, place.sizeClass(), account.dueAtNanos());
             places.put(account.id(), next);
             classes.get(next.sizeClass()).add(next);
         }
     }
 
-    /** The next that are due. None is given again before {@link #awaitTurn}. */
-    List<DistressedAccount> nextDue(int most, long nowNanos) {
-        List<DistressedAccount> due = new ArrayList<>();
-        for (int empty = 0; due.size() < most && empty < CLASSES; turn = (turn + 1) % CLASSES) {
-            DistressedAccount account = firstDue(turn, nowNanos);
-            empty = account == null ? empty + 1 : 0;
-            if (account != null) {
-                due.add(account);
-            }
+    /** Null if none is due. It is not given again before {@link #awaitTurn}. */
+    DistressedAccount nextDue(long nowNanos) {
+        DistressedAccount account = null;
+        for (int tried = 0; account == null && tried < CLASSES; tried++) {
+            account = firstDue(turn, nowNanos);
+            turn = (turn + 1) % CLASSES;
         }
-        return due;
+        return account;
     }
 
     /** Returns false if it was not here, or a newer entry has taken its place. */
@@ -83,10 +81,7 @@ final class ReviewQueue {
     }
 
     void remove(int accountId) {
-        Place place = places.remove(accountId);
-        if (place != null) {
-            classes.get(place.sizeClass()).remove(place.account());
-        }
+        places.remove(accountId);
     }
 
     int size() {

@@ -1,7 +1,6 @@
 package meridian.risk.liquidation;
 
 import java.util.Arrays;
-import meridian.risk.liquidation.Ranking.BookSide;
 
 /** Sorts the holders of a side into a {@link Ranking}. Each is one number, since an object for each would pause the whole replica. */
 final class ScoredHolders {
@@ -10,38 +9,33 @@ final class ScoredHolders {
 
     private static final long ID_MASK = (1 << ID_BITS) - 1;
 
-    private long[] keys = new long[64];
-    private long[] sizesByAccount = new long[0];
+    private long[] keys;
     private int count;
 
-    void clear() {
-        count = 0;
+    ScoredHolders(int expected) {
+        keys = new long[expected + 1];
     }
 
-    void add(int accountId, double score, long size) {
+    void add(int accountId, double score) {
         if (count == keys.length) {
             keys = Arrays.copyOf(keys, 2 * count);
         }
-        if (accountId >= sizesByAccount.length) {
-            sizesByAccount = Arrays.copyOf(sizesByAccount, 2 * Integer.highestOneBit(accountId));
-        }
-        sizesByAccount[accountId] = size;
         keys[count++] = highestFirst(ordinal((float) score), accountId);
     }
 
-    Ranking rank(BookSide side) {
+    Ranking rank(BookSide side, Holdings holdings) {
         Arrays.sort(keys, 0, count);
         int[] accountIds = new int[count];
         long[] sizes = new long[count];
         for (int place = 0; place < count; place++) {
             accountIds[place] = (int) (keys[place] & ID_MASK);
-            sizes[place] = sizesByAccount[accountIds[place]];
+            sizes[place] = side.heldBy(holdings, accountIds[place]);
             keys[place] = highestFirst(sizes[place], place);
         }
         Arrays.sort(keys, 0, count);
         int[] placesBySize = new int[count];
         Arrays.setAll(placesBySize, rank -> (int) (keys[rank] & ID_MASK));
-        return new Ranking(side, accountIds, sizes, placesBySize);
+        return new Ranking(side, holdings, accountIds, sizes, placesBySize);
     }
 
     private static long highestFirst(long value, int tieBreaker) {

@@ -73,7 +73,7 @@ final class Traffic {
         liquidators = Stream.generate(() -> new Liquidator(venue, venue.nowNanos()))
                 .limit(RISK_REPLICAS)
                 .toList();
-        heartbeat = new Heartbeat(venue, venue.nowNanos());
+        heartbeat = new Heartbeat(venue, liquidators.get(0), venue.nowNanos());
         random = new SplittableRandom(workload.seed());
         nextStepNanos = venue.nowNanos();
     }

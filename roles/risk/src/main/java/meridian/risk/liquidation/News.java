@@ -1,0 +1,67 @@
+package meridian.risk.liquidation;
+
+import java.util.Arrays;
+import java.util.List;
+import meridian.core.view.MarginVisitor;
+import meridian.core.view.PerpetualView;
+
+/** Carries what one look has read to the role's thread. It is used again and again, so that it makes no garbage. */
+final class News implements MarginVisitor {
+    private static final int WORDS = 5;
+
+    // Each entry's first word has an ID, and these marks above it.
+    private static final long OF_ACCOUNT = 1L << 32;
+    private static final long HAS_ORDERS = 1L << 33;
+    private static final long WHOLE = 1L << 34;
+
+    /** Empty unless they were asked for. */
+    List<PerpetualView> perpetuals;
+
+    boolean complete;
+    long sequence;
+    long timeNanos;
+    int accounts;
+
+    private long[] words = new long[16 * WORDS];
+    private int end;
+
+    @Override
+    public void onAccount(int accountId, long cash, boolean hasOrders, long liquidationCount, boolean whole) {
+        add(accountId | OF_ACCOUNT | (hasOrders ? HAS_ORDERS : 0) | (whole ? WHOLE : 0), cash, liquidationCount, 0, 0);
+    }
+
+    @Override
+    public void onPosition(int instrumentId, long size, long cost, long paidFundingIndex, long exposure) {
+        add(instrumentId, size, cost, paidFundingIndex, exposure);
+    }
+
+    int entries() {
+        return end / WORDS;
+    }
+
+    /** It is empty afterwards. */
+    void passOn(MarginVisitor visitor) {
+        for (int at = 0; at < end; at += WORDS) {
+            long head = words[at];
+            if ((head & OF_ACCOUNT) != 0) {
+                visitor.onAccount(
+                        (int) head, words[at + 1], (head & HAS_ORDERS) != 0, words[at + 2], (head & WHOLE) != 0);
+            } else {
+                visitor.onPosition((int) head, words[at + 1], words[at + 2], words[at + 3], words[at + 4]);
+            }
+        }
+        end = 0;
+    }
+
+    private void add(long head, long first, long second, long third, long fourth) {
+        if (end == words.length) {
+            words = Arrays.copyOf(words, 2 * end);
+        }
+        words[end] = head;
+        words[end + 1] = first;
+        words[end + 2] = second;
+        words[end + 3] = third;
+        words[end + 4] = fourth;
+        end += WORDS;
+    }
+}

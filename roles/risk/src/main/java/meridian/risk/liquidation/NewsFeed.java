@@ -1,0 +1,83 @@
+package meridian.risk.liquidation;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import meridian.core.Core;
+import meridian.core.view.MarginReader;
+
+/**
+ * All that the liquidator asks of the core's thread: a look at what has changed, while that is still in the processor's cache.
+ * Looks overlap, so that they keep their pace while each waits to be certified.
+ */
+final class NewsFeed {
+    private static final long PRICES_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** 20,000 records a second are more than price feeds alone send. Below that, with nobody in distress, the replica may sleep. */
+    private static final long NANOS_PER_RECORD_WHEN_BUSY = 50_000;
+
+    private static final int ENTRIES_PER_LOOK = 8_192;
+    /** After a look with so many, the next does not wait for the time to read prices. */
+    private static final int MANY_ENTRIES = 512;
+    /** Beyond this the core has stopped, or the witnesses have. */
+    private static final int MOST_UNANSWERED = 32;
+
+    private final Proposer proposer;
+    private final Consumer<News> listener;
+    private final Deque<News> spares = new ArrayDeque<>();
+    /** Only looks touch it. */
+    private MarginReader reader;
+
+    private int unanswered;
+    private long pricedAtNanos;
+    private long pricedSequence;
+    private boolean hurries;
+    private boolean busy;
+
+    NewsFeed(Proposer proposer, Consumer<News> listener, long nowNanos) {
+        this.proposer = proposer;
+        this.listener = listener;
+        pricedAtNanos = nowNanos - QUIET_NANOS;
+    }
+
+    void step(long nowNanos, boolean anyDistressed) {
+        long sincePricesNanos = nowNanos - pricedAtNanos;
+        boolean withPrices = sincePricesNanos >= (busy || anyDistressed ? PRICES_NANOS : QUIET_NANOS);
+        if ((withPrices || hurries) && unanswered < MOST_UNANSWERED) {
+            pricedAtNanos = withPrices ? nowNanos : pricedAtNanos;
+            unanswered++;
+            News news = spares.isEmpty() ? new News() : spares.pop();
+            proposer.ask(core -> read(core, news, withPrices), read -> onRead(read, withPrices ? sincePricesNanos : 0));
+        }
+    }
+
+    /** How long it has nothing to do, unless an answer comes or somebody is in distress. */
+    long idleNanos(long nowNanos) {
+        return hurries ? 0 : pricedAtNanos + (busy ? PRICES_NANOS : QUIET_NANOS) - nowNanos;
+    }
+
+    private News read(Core core, News news, boolean withPrices) {
+        if (reader == null || !reader.reads(core)) {
+            reader = core.followMargins();
+        }
+        news.complete = reader.read(ENTRIES_PER_LOOK, news);
+        news.perpetuals = withPrices ? reader.perpetuals() : List.of();
+        news.sequence = core.sequence();
+        news.timeNanos = core.timeNanos();
+        news.accounts = core.accounts();
+        return news;
+    }
+
+    private void onRead(News news, long sincePricesNanos) {
+        unanswered--;
+        hurries = !news.complete || news.entries() >= MANY_ENTRIES;
+        if (sincePricesNanos > 0) {
+            busy = news.sequence - pricedSequence >= sincePricesNanos / NANOS_PER_RECORD_WHEN_BUSY;
+            pricedSequence = news.sequence;
+        }
+        listener.accept(news);
+        spares.push(news);
+    }
+}
