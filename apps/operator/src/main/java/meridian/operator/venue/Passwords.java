@@ -16,6 +16,9 @@ import meridian.platform.config.TextFile;
 public record Passwords(Path file) {
     public static final int FIRST_OPERATOR = 1;
 
+    /** Too long for a trader's login, with quotes around it or a comment after it. */
+    private static final Pattern DECORATED = Pattern.compile("(?=.{11})(\".*\"|'.*'|.*\\s#.*)");
+
     private static final Pattern LINE = Pattern.compile("|#.*|(?<session>\\d+)\\s*=\\s*(?<password>.*)");
 
     public static Passwords beside(Path clusterFile) {
@@ -33,6 +36,7 @@ public record Passwords(Path file) {
             return Optional.empty();
         }
         Optional<String> password = Optional.empty();
+        int lineNumber = 0;
         List<String> lines = lines();
         for (int index = 0; index < lines.size(); index++) {
             Matcher line = LINE.matcher(lines.get(index).strip());
@@ -41,7 +45,12 @@ public record Passwords(Path file) {
             }
             if (Integer.toString(sessionId).equals(line.group("session"))) {
                 password = Optional.of(line.group("password"));
+                lineNumber = index + 1;
             }
+        }
+        if (DECORATED.matcher(password.orElse("")).matches()) {
+            throw new OperatorException(
+                    file + ", line " + lineNumber + ": leave out the quotes, and put a comment on a line of its own");
         }
         return password;
     }

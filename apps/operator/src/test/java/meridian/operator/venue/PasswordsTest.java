@@ -38,6 +38,16 @@ class PasswordsTest {
         assertThat(passwords.of(1)).isEqualTo("secret");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1=\"secret1234\"", "1=secret1234 # mine"})
+    void quotesOrACommentAreNamedAsTheCause(String line) throws IOException {
+        Files.writeString(passwords.file(), "2=other\n" + line);
+
+        assertThatThrownBy(() -> passwords.of(1))
+                .hasMessageContainingAll("line 2", "quotes", "comment")
+                .hasMessageNotContaining("secret");
+    }
+
     @Test
     void aMistypedLineIsNamedButNotShown() throws IOException {
         Files.writeString(passwords.file(), "1=old\nsession 1=secret\n");

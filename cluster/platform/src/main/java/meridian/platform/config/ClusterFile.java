@@ -79,9 +79,9 @@ public final class ClusterFile {
         try {
             return new TomlMapper().readTree(toml);
         } catch (JacksonException e) {
-            String line =
-                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-            throw new ConfigException(file + line + " is not valid TOML: " + e.getOriginalMessage());
+            int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
+            throw new ConfigException(file + (line > 0 ? ", line " + line : "") + " is not valid TOML: "
+                    + e.getOriginalMessage() + TextFile.hintAt(toml, line));
         }
     }
 

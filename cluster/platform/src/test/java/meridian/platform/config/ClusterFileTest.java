@@ -140,6 +140,8 @@ class ClusterFileTest {
             port = 9004      | client_host = "a" | 'client_host' is of no use to a sequencer
             "00ff"           | "secret"          | 'operator_credential' is not hex
             name = "local"   | name = local      | line 1 is not valid TOML
+            name = "local"   | name =\u00a0"local" | That line has a NO-BREAK SPACE
+            name = "local"   | name = \u201clocal\u201d | That line has a LEFT DOUBLE QUOTATION MARK
             """)
     void aWrongFileIsRefusedWithTheKeyAndTheFix(String good, String bad, String message) throws IOException {
         Files.writeString(file, Files.readString(file).replace(good, bad));

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.util.stream.Collectors;
+import meridian.platform.config.TextFile;
 
 /** Workloads as TOML. */
 public final class WorkloadFile {
@@ -36,7 +37,9 @@ public final class WorkloadFile {
                     e.getCause() instanceof WorkloadException own ? own.getMessage() : e.getOriginalMessage();
             throw new WorkloadException(place(e) + complaint);
         } catch (JsonProcessingException e) {
-            throw new WorkloadException("not valid TOML: " + e.getMessage());
+            throw new WorkloadException("not valid TOML: " + e.getMessage()
+                    + TextFile.hintAt(
+                            toml, e.getLocation() == null ? 0 : e.getLocation().getLineNr()));
         }
     }
 
