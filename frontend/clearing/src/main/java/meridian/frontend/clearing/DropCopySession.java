@@ -26,7 +26,6 @@ final class DropCopySession implements FixSession {
     private final Clearing clearing;
     private final Engine engine;
     private final Logon logon;
-    private final InboundNumbers inbound;
     private final ReportStream reports;
     private boolean heardSinceLogon;
     private boolean hasRejected;
@@ -34,12 +33,11 @@ final class DropCopySession implements FixSession {
     private String logoutReason;
     private long logoutAtNanos;
 
-    DropCopySession(FixConnection connection, Clearing clearing, Engine engine, Logon logon) {
+    DropCopySession(FixConnection connection, Clearing clearing, Engine engine, Logon logon, InboundNumbers inbound) {
         this.connection = connection;
         this.clearing = clearing;
         this.engine = engine;
         this.logon = logon;
-        inbound = new InboundNumbers(logon.msgSeqNum());
         reports = new ReportStream(connection, clearing, engine, logon, inbound);
     }
 
@@ -84,49 +82,48 @@ final class DropCopySession implements FixSession {
     }
 
     @Override
-    public void onMessage(FixMessage message) {
-        long number = message.integer(Tag.MSG_SEQ_NUM);
-        boolean isNew = inbound.takeIfNew(number);
-        boolean isResent = !isNew && message.flag(Tag.POSS_DUP_FLAG);
-        boolean isGapFill = message.type() == Fix.SEQUENCE_RESET && message.has(Tag.NEW_SEQ_NO);
-        boolean wasMissed =
-                isResent && inbound.takeIfMissed(number, isGapFill ? message.integer(Tag.NEW_SEQ_NO) : number + 1);
-        if (isResent && !wasMissed) {
+    public void send(SessionMessage message) {
+        if (reports.waitingMessages() < MAX_WAITING_MESSAGES) {
+            reports.enqueue(message);
+        } else {
+            logOut("too many messages are waiting for an answer");
+        }
+    }
+
+    @Override
+    public String take(FixMessage message) {
+        return message.isOfType(Fix.REPORT_REQUEST)
+                ? "reports are fetched in a session with TargetCompID " + Fix.RECOVERY
+                : "drop copy takes only session messages";
+    }
+
+    @Override
+    public void onHeard() {
+        heardSinceLogon = true;
+    }
+
+    @Override
+    public void onHeartbeat(String testRequestId) {
+        reports.onHeartbeat(testRequestId);
+    }
+
+    @Override
+    public void onResendRequest(long from, long through) {
+        if (connection.isServed()) {
+            reports.resend(from, through);
+        }
+    }
+
+    @Override
+    public boolean hasResetNumbers() {
+        return reports.hasResetNumbers();
+    }
+
+    @Override
+    public void onLogout(String text) {
+        if (!connection.isServed()) {
             return;
         }
-        if (message.type() == Fix.REJECT || message.type() == Fix.BUSINESS_REJECT) {
-            onReject(message, isResent);
-        } else if (isNew && connection.isServed()) {
-            onSessionMessage(message);
-        } else if (!isResent && connection.isServed()) {
-            logOut("MsgSeqNum too low, expecting " + inbound.expected() + " but received " + number);
-        }
-    }
-
-    private void onSessionMessage(FixMessage message) {
-        heardSinceLogon = true;
-        switch (message.type()) {
-            case Fix.SEQUENCE_RESET -> {}
-            case Fix.HEARTBEAT ->
-                reports.onHeartbeat(message.has(Tag.TEST_REQ_ID) ? message.text(Tag.TEST_REQ_ID) : "");
-            case Fix.TEST_REQUEST -> onTestRequest(message.identifier(Tag.TEST_REQ_ID));
-            case Fix.RESEND_REQUEST ->
-                onResendRequest(message.integer(Tag.BEGIN_SEQ_NO), message.integer(Tag.END_SEQ_NO));
-            case Fix.LOGOUT -> onLogout(message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "");
-            default -> {
-                boolean confirmsReset = message.type() == Fix.LOGON
-                        && message.flag(Tag.RESET_SEQ_NUM_FLAG)
-                        && reports.hasResetNumbers();
-                if (message.isOfType(Fix.REPORT_REQUEST)) {
-                    logOut("reports are fetched in a session with TargetCompID " + Fix.RECOVERY);
-                } else if (!confirmsReset) {
-                    logOut("drop copy takes only session messages, and one Logon");
-                }
-            }
-        }
-    }
-
-    private void onLogout(String text) {
         Matcher tooLow = TOO_LOW.matcher(text);
         if (tooLow.find()) {
             reports.onLogonTooLow(Long.parseLong(tooLow.group(1)));
@@ -137,7 +134,8 @@ final class DropCopySession implements FixSession {
         }
     }
 
-    private void onReject(FixMessage reject, boolean isResent) {
+    @Override
+    public void onRejection(FixMessage reject, boolean isResent) {
         hasRejected |= !isResent;
         boolean forItsTime = reject.has(Tag.SESSION_REJECT_REASON)
                 && reject.integer(Tag.SESSION_REJECT_REASON) == Fix.BAD_SENDING_TIME;
@@ -145,22 +143,6 @@ final class DropCopySession implements FixSession {
                 && reject.has(Tag.REF_SEQ_NUM)
                 && reports.onRejected(reject.integer(Tag.REF_SEQ_NUM), forItsTime)) {
             connection.waiveCost(); // The engine is about to close, and what is unread then may be lost.
-        }
-    }
-
-    private void onTestRequest(String id) {
-        if (reports.waitingMessages() < MAX_WAITING_MESSAGES) {
-            reports.enqueue(SessionMessage.heartbeat(id));
-        } else {
-            logOut("too many TestRequests");
-        }
-    }
-
-    private void onResendRequest(long from, long through) {
-        if (from == 0 || (through != 0 && through < from)) {
-            connection.refuse("BeginSeqNo must be from 1 to EndSeqNo");
-        } else {
-            reports.resend(from, through);
         }
     }
 
@@ -179,7 +161,8 @@ final class DropCopySession implements FixSession {
      * A Logout must have the very number that the engine expects next, since some count it whatever it has. An engine's first
      * message after the Logon asks for anything that it lacks.
      */
-    private void logOut(String reason) {
+    @Override
+    public void logOut(String reason) {
         if (!heardSinceLogon || hasRejected) {
             connection.refuse(reason);
         } else if (logoutReason == null) {

@@ -22,10 +22,11 @@ import org.agrona.DirectBuffer;
 final class FixConnection extends ClientConnection {
     private final Clearing clearing;
     private final InetSocketAddress address;
-    private final FixReader reader = new FixReader(this::onMessage);
+    private final FixReader reader = new FixReader(this::onMessage, this::onGarbled);
     private String compId = Fix.VENUE;
     private Logon logon;
     private FixSession session;
+    private SessionLayer sessionLayer;
     private Asker showing;
     private long lastMsgSeqNum;
     private boolean hasSpoken;
@@ -59,13 +60,15 @@ final class FixConnection extends ClientConnection {
             refuse(whyNot);
             return;
         }
+        InboundNumbers inbound = new InboundNumbers(logon.msgSeqNum());
         if (logon.isForRecovery()) {
             session = new RecoverySession(this, clearing, claim().sessionId(), logon);
         } else {
             Engine engine = clearing.engine(claim().sessionId());
             engine.onAdmitted(claim(), verdict);
-            session = new DropCopySession(this, clearing, engine, logon);
+            session = new DropCopySession(this, clearing, engine, logon, inbound);
         }
+        sessionLayer = new SessionLayer(logon, inbound, session);
         showPassword();
     }
 
@@ -154,7 +157,7 @@ final class FixConnection extends ClientConnection {
     }
 
     FixWriter newWriter() {
-        return new FixWriter(logon != null && logon.isForRecovery() ? Fix.RECOVERY : Fix.VENUE, compId);
+        return new FixWriter(logon == null ? Fix.VENUE : logon.targetCompId(), compId);
     }
 
     boolean hasFallenSilent(long nowNanos) {
@@ -185,9 +188,16 @@ final class FixConnection extends ClientConnection {
             logon = Logon.read(message);
             logIn(message.text(Tag.USERNAME), message.text(Tag.PASSWORD));
         } else if (loggedIn()) {
-            session.onMessage(message);
+            sessionLayer.onMessage(message);
         } else {
             refuse("nothing may be sent until the Logon has been answered");
+        }
+    }
+
+    /** In a session the next message shows the gap, and this one is asked for again. */
+    private void onGarbled(String reason) {
+        if (!loggedIn()) {
+            throw new FixFormatException(reason);
         }
     }
 

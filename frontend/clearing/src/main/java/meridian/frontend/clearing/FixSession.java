@@ -7,7 +7,31 @@ interface FixSession {
     /** Whether the Logon has been answered. No message is passed on before that. */
     boolean isLoggedOn();
 
-    void onMessage(FixMessage message);
+    /** Gives the message its number, and sends it. */
+    void send(SessionMessage message);
+
+    void logOut(String reason);
+
+    /** Returns null, or why the session takes no application message of this type. */
+    String take(FixMessage message);
+
+    /** @param through 0 for no end */
+    void onResendRequest(long from, long through);
+
+    void onLogout(String text);
+
+    /** A new message has come that is no rejection. It is told before anything else about that message. */
+    default void onHeard() {}
+
+    default void onHeartbeat(String testRequestId) {}
+
+    /** A Reject or a BusinessMessageReject. */
+    default void onRejection(FixMessage rejection, boolean isResent) {}
+
+    /** Whether the client may confirm that with another Logon. */
+    default boolean hasResetNumbers() {
+        return false;
+    }
 
     /** Does a bounded amount of work, and returns how much. */
     int serve(long nowNanos);

@@ -1,6 +1,6 @@
 package meridian.frontend.clearing;
 
-/** An engine's own MsgSeqNums on one connection. They may start anywhere, and need only rise. */
+/** An engine's own MsgSeqNums on one connection. They may start anywhere. What it has skipped is asked for, one range at a time. */
 final class InboundNumbers {
     /** An engine reads its store for each one that is asked for. So many cover 18 hours of Logons that nobody answered. */
     private static final int MOST_ASKED_FOR = 1 << 16;
@@ -8,9 +8,10 @@ final class InboundNumbers {
     private long last;
     private boolean mayStartAgain;
 
-    // What it sent before its Logon, and the venue has yet to see.
+    // What the venue has yet to see lies between these.
     private long firstMissed = 1;
     private long lastMissed;
+    private long lastAskedFor;
 
     InboundNumbers(long logon) {
         last = logon;
@@ -22,9 +23,19 @@ final class InboundNumbers {
      * @param received how far the core knows the engine's messages to have been acted on
      */
     SessionMessage askForMissed(long received) {
-        firstMissed = Math.max(received + 1, last - MOST_ASKED_FOR);
+        firstMissed = received + 1;
         lastMissed = last - 1;
-        return firstMissed <= lastMissed ? SessionMessage.resendRequest(firstMissed, lastMissed) : null;
+        return askForGap();
+    }
+
+    /** Null if nothing is missing, or the answer to the last ResendRequest is still to come. */
+    SessionMessage askForGap() {
+        if (firstMissed > lastMissed || firstMissed <= lastAskedFor) {
+            return null;
+        }
+        firstMissed = Math.max(firstMissed, lastMissed + 1 - MOST_ASKED_FOR);
+        lastAskedFor = lastMissed;
+        return SessionMessage.resendRequest(firstMissed, lastMissed);
     }
 
     boolean takeIfNew(long number) {
@@ -32,6 +43,11 @@ final class InboundNumbers {
             mayStartAgain = false;
             last = 0;
             lastMissed = 0;
+            lastAskedFor = 0;
+        }
+        if (number > last + 1) {
+            firstMissed = firstMissed <= lastMissed ? firstMissed : last + 1;
+            lastMissed = number - 1;
         }
         boolean isNew = number > last;
         last = Math.max(last, number);
@@ -43,6 +59,10 @@ final class InboundNumbers {
         boolean wasMissed = number <= lastMissed && next > firstMissed;
         firstMissed = wasMissed ? next : firstMissed;
         return wasMissed;
+    }
+
+    void skipTo(long next) {
+        last = Math.max(last, next - 1);
     }
 
     /** The venue has reset the numbers, and the engine will follow. */

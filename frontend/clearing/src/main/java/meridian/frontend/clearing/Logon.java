@@ -57,6 +57,10 @@ record Logon(
         return disagree ? SECONDS.toNanos(sentEpochSecond) : venueNanos;
     }
 
+    String targetCompId() {
+        return isForRecovery ? Fix.RECOVERY : Fix.VENUE;
+    }
+
     Era eraOf(long number) {
         return lifelong ? Era.LIFELONG : Era.of(number);
     }

@@ -56,21 +56,35 @@ final class RecoverySession implements FixSession {
     }
 
     @Override
-    public void onMessage(FixMessage message) {
-        if (message.isOfType(Fix.REPORT_REQUEST)) {
-            requests.add(
-                    new Waiting(ReportRequest.read(message), clearing.clock().nanoTime()));
-        } else {
-            switch (message.type()) {
-                case Fix.HEARTBEAT, Fix.REJECT, Fix.BUSINESS_REJECT -> {}
-                case Fix.TEST_REQUEST -> messages.add(SessionMessage.heartbeat(message.identifier(Tag.TEST_REQ_ID)));
-                case Fix.LOGOUT -> messages.add(SessionMessage.logout("as requested"));
-                default ->
-                    messages.add(SessionMessage.logout(
-                            "recovery takes only TradeCaptureReportRequests, and resends nothing"));
-            }
-        }
+    public void send(SessionMessage message) {
+        messages.add(message);
         connection.serveSoon();
+    }
+
+    @Override
+    public void logOut(String reason) {
+        send(SessionMessage.logout(reason));
+    }
+
+    @Override
+    public String take(FixMessage message) {
+        if (!message.isOfType(Fix.REPORT_REQUEST)) {
+            return "recovery takes only TradeCaptureReportRequests";
+        }
+        requests.add(new Waiting(ReportRequest.read(message), clearing.clock().nanoTime()));
+        connection.serveSoon();
+        return null;
+    }
+
+    /** A gap fill would let an acknowledgement vouch for reports that never arrived. */
+    @Override
+    public void onResendRequest(long from, long through) {
+        logOut("recovery resends nothing: log on again and repeat the request");
+    }
+
+    @Override
+    public void onLogout(String text) {
+        logOut("as requested");
     }
 
     @Override

@@ -14,7 +14,6 @@ import org.agrona.DirectBuffer;
 
 /** Writes each kind of report in FIX. No other part of this front end knows the kinds. */
 final class ReportWriter {
-    private static final int UNSUPPORTED_MESSAGE_TYPE = 3;
 
     private final Clearing clearing;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -32,7 +31,7 @@ final class ReportWriter {
         if (reject.has(Tag.REF_MSG_TYPE) && reject.text(Tag.REF_MSG_TYPE).equals(Fix.COLLATERAL_REPORT)) {
             // A firm may want only fills.
             return !reject.has(Tag.BUSINESS_REJECT_REASON)
-                    || reject.integer(Tag.BUSINESS_REJECT_REASON) != UNSUPPORTED_MESSAGE_TYPE;
+                    || reject.integer(Tag.BUSINESS_REJECT_REASON) != Fix.UNSUPPORTED_MSG_TYPE;
         }
         return !reject.has(Tag.REF_MSG_TYPE)
                 || reject.text(Tag.REF_MSG_TYPE).equals(String.valueOf(Fix.EXECUTION_REPORT));

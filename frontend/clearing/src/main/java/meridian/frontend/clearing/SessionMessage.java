@@ -2,6 +2,7 @@ package meridian.frontend.clearing;
 
 import java.util.function.Consumer;
 import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
 
@@ -31,6 +32,24 @@ record SessionMessage(char type, Consumer<FixWriter> body) {
     static SessionMessage resendRequest(long from, long through) {
         return new SessionMessage(
                 Fix.RESEND_REQUEST, body -> body.integer(Tag.BEGIN_SEQ_NO, from).integer(Tag.END_SEQ_NO, through));
+    }
+
+    static SessionMessage reject(long msgSeqNum, FixFormatException flaw) {
+        return new SessionMessage(
+                Fix.REJECT,
+                body -> body.integer(Tag.REF_SEQ_NUM, msgSeqNum)
+                        .integer(Tag.REF_TAG_ID, flaw.tag())
+                        .integer(Tag.SESSION_REJECT_REASON, flaw.reason().code())
+                        .text(Tag.TEXT, flaw.getMessage()));
+    }
+
+    static SessionMessage unsupported(long msgSeqNum, String msgType, String reason) {
+        return new SessionMessage(
+                Fix.BUSINESS_REJECT,
+                body -> body.integer(Tag.REF_SEQ_NUM, msgSeqNum)
+                        .text(Tag.REF_MSG_TYPE, msgType)
+                        .integer(Tag.BUSINESS_REJECT_REASON, Fix.UNSUPPORTED_MSG_TYPE)
+                        .text(Tag.TEXT, reason));
     }
 
     static SessionMessage logout(String reason) {

@@ -38,6 +38,9 @@ public final class Fix {
     /** A SessionRejectReason. */
     public static final int BAD_SENDING_TIME = 10;
 
+    /** A BusinessRejectReason. */
+    public static final int UNSUPPORTED_MSG_TYPE = 3;
+
     /** The TargetSubID of a Logon whose sender counts in 64 bits and rejects no report. Its numbers are never reset. */
     public static final String LIFELONG = "LIFELONG";
 

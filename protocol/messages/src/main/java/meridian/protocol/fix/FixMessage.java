@@ -20,16 +20,18 @@ public final class FixMessage {
     private final int[] ends = new int[TAGS];
     private final long[] seenIn = new long[TAGS];
     private final byte[] parsedSecond = new byte[SECOND_BYTES];
-    private long parsedSecondNanos = -1;
+    private long parsedEpochSecond = -1;
     private long generation;
+    private int emptyTag;
 
     FixMessage(byte[] bytes) {
         this.bytes = bytes;
     }
 
-    /** Finds the fields of a body that is known to end with a separator. */
-    void index(int from, int to) {
+    /** Finds the fields of a body that is known to end with a separator. Returns false if it is garbled. */
+    boolean index(int from, int to) {
         generation++;
+        emptyTag = FixFormatException.NO_TAG;
         int at = from;
         while (at < to) {
             int tag = 0;
@@ -37,19 +39,30 @@ public final class FixMessage {
             while (isDigit(bytes[at]) && at - tagStart < 9) {
                 tag = tag * 10 + bytes[at++] - '0';
             }
-            if (at == tagStart || bytes[at] != '=' || bytes[at + 1] == Fix.SEPARATOR) {
-                throw new FixFormatException("a field is not of the form tag=value");
+            if (at == tagStart || bytes[at] != '=' || (tagStart == from && tag != Tag.MSG_TYPE)) {
+                return false;
             }
             int start = ++at;
             while (bytes[at] != Fix.SEPARATOR) {
                 at++;
             }
-            if (tag < TAGS) {
+            if (at == start) {
+                emptyTag = tag;
+            } else if (tag < TAGS) {
                 starts[tag] = start;
                 ends[tag] = at;
                 seenIn[tag] = generation;
             }
             at++;
+        }
+        return has(Tag.MSG_TYPE);
+    }
+
+    /** Throws if any field has no value. Such a field otherwise counts as missing. */
+    public void checkValues() {
+        if (emptyTag != FixFormatException.NO_TAG) {
+            throw new FixFormatException(
+                    SessionRejectReason.TAG_WITHOUT_VALUE, emptyTag, "tag " + emptyTag + " has no value");
         }
     }
 
@@ -81,7 +94,7 @@ public final class FixMessage {
     /** A text that is short enough to be sent back. */
     public String identifier(int tag) {
         if (ends[tag] - startOf(tag) > MAX_IDENTIFIER_BYTES) {
-            throw new FixFormatException("tag " + tag + " is longer than " + MAX_IDENTIFIER_BYTES);
+            throw FixFormatException.incorrect(tag, "tag " + tag + " is longer than " + MAX_IDENTIFIER_BYTES);
         }
         return text(tag);
     }
@@ -126,32 +139,38 @@ public final class FixMessage {
     /** A UTC timestamp of any precision, in seconds since the epoch, or 0 if there is none. */
     public long epochSecond(int tag) {
         try {
-            return has(tag) && ends[tag] - starts[tag] >= SECOND_BYTES
-                    ? Instant.from(FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES)))
-                            .getEpochSecond()
-                    : 0;
-        } catch (DateTimeException e) {
+            return requiredEpochSecond(tag);
+        } catch (FixFormatException e) {
             return 0;
         }
     }
 
-    /** A UTC timestamp with milliseconds, in nanoseconds since the epoch. */
-    public long time(int tag) {
+    public long requiredEpochSecond(int tag) {
         int start = startOf(tag);
-        int point = start + SECOND_BYTES;
-        if (ends[tag] != point + 4) {
+        if (ends[tag] - start < SECOND_BYTES) {
             throw malformed(tag);
         }
-        if (parsedSecondNanos < 0 || !Arrays.equals(bytes, start, point, parsedSecond, 0, SECOND_BYTES)) {
+        if (parsedEpochSecond < 0
+                || !Arrays.equals(bytes, start, start + SECOND_BYTES, parsedSecond, 0, SECOND_BYTES)) {
             try {
-                Instant second = Instant.from(FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES)));
-                parsedSecondNanos = second.getEpochSecond() * 1_000_000_000;
+                parsedEpochSecond = Instant.from(
+                                FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES)))
+                        .getEpochSecond();
             } catch (DateTimeException e) {
                 throw malformed(tag);
             }
             System.arraycopy(bytes, start, parsedSecond, 0, SECOND_BYTES);
         }
-        return parsedSecondNanos + digits(tag, point + 1, ends[tag], false) * 1_000_000;
+        return parsedEpochSecond;
+    }
+
+    /** A UTC timestamp with milliseconds, in nanoseconds since the epoch. */
+    public long time(int tag) {
+        int point = startOf(tag) + SECOND_BYTES;
+        if (ends[tag] != point + 4) {
+            throw malformed(tag);
+        }
+        return requiredEpochSecond(tag) * 1_000_000_000 + digits(tag, point + 1, ends[tag], false) * 1_000_000;
     }
 
     private long digits(int tag, int from, int to, boolean skipPoint) {
@@ -171,13 +190,13 @@ public final class FixMessage {
 
     private int startOf(int tag) {
         if (!has(tag)) {
-            throw new FixFormatException("tag " + tag + " is missing");
+            throw new FixFormatException(SessionRejectReason.REQUIRED_TAG_MISSING, tag, "tag " + tag + " is missing");
         }
         return starts[tag];
     }
 
     private static FixFormatException malformed(int tag) {
-        return new FixFormatException("tag " + tag + " is malformed");
+        return new FixFormatException(SessionRejectReason.INCORRECT_FORMAT, tag, "tag " + tag + " is malformed");
     }
 
     static boolean isDigit(byte character) {

@@ -8,13 +8,27 @@ public final class FixReader {
     /** Some engines pad the body length with zeros. */
     private static final int MAX_LENGTH_DIGITS = 9;
 
+    private static final String LENGTHS = "BodyLength must be from 1 to " + Fix.MAX_BODY_BYTES;
+    private static final int ANY_VERSION_BYTES = "8=FIX".length();
+    private static final int BEGIN_STRING_BYTES = "8=FIX.4.4".length();
+
     private final byte[] bytes = new byte[4 * Fix.MAX_BODY_BYTES];
     private final FixMessage message = new FixMessage(bytes);
     private final Consumer<FixMessage> handler;
+    private final Consumer<String> onGarbled;
     private int filled;
 
+    /** One that throws at a garbled message. */
     public FixReader(Consumer<FixMessage> handler) {
+        this(handler, reason -> {
+            throw new FixFormatException(reason);
+        });
+    }
+
+    /** @param onGarbled is told why some bytes are passed over. Another version of FIX and too long a message still throw */
+    public FixReader(Consumer<FixMessage> handler, Consumer<String> onGarbled) {
         this.handler = handler;
+        this.onGarbled = onGarbled;
     }
 
     /** Hands over every message that these bytes complete. After a {@link FixFormatException} it must not be used. */
@@ -27,8 +41,7 @@ public final class FixReader {
             filled += chunk;
 
             int start = 0;
-            for (int end = endOfMessageAt(0); end > 0; end = endOfMessageAt(start)) {
-                handler.accept(message);
+            for (int end = takeMessageAt(0); end > 0; end = takeMessageAt(start)) {
                 start = end;
             }
             filled -= start;
@@ -36,15 +49,19 @@ public final class FixReader {
         }
     }
 
-    /** Indexes the message that starts here and returns its end, or 0 if it is not all there yet. */
-    private int endOfMessageAt(int start) {
+    /** Hands over the message that starts here and returns where the next may start, or 0 if it is not all there yet. */
+    private int takeMessageAt(int start) {
         int at = start;
         for (byte expected : Fix.PREFIX) {
             if (at == filled) {
                 return 0;
             }
             if (bytes[at++] != expected) {
-                throw new FixFormatException("a message must start with 8=FIX.4.4 and its BodyLength");
+                String reason = "a message must start with 8=FIX.4.4 and its BodyLength";
+                if (at - start > ANY_VERSION_BYTES && at - start <= BEGIN_STRING_BYTES) {
+                    throw new FixFormatException(reason);
+                }
+                return passOver(start, reason);
             }
         }
         int lastDigit = at + MAX_LENGTH_DIGITS;
@@ -55,28 +72,47 @@ public final class FixReader {
         if (at == filled) {
             return 0;
         }
-        if (bytes[at] != Fix.SEPARATOR || bodyLength == 0 || bodyLength > Fix.MAX_BODY_BYTES) {
-            throw new FixFormatException("BodyLength must be from 1 to " + Fix.MAX_BODY_BYTES);
+        if (bodyLength > Fix.MAX_BODY_BYTES) {
+            throw new FixFormatException(LENGTHS);
+        }
+        if (bytes[at] != Fix.SEPARATOR || bodyLength == 0) {
+            return passOver(start, LENGTHS);
         }
         int bodyStart = at + 1;
         int bodyEnd = bodyStart + bodyLength;
         if (bodyEnd + Fix.TRAILER_BYTES > filled) {
             return 0;
         }
-        checkTrailer(bodyEnd, Fix.checksum(bytes, start, bodyEnd));
-        message.index(bodyStart, bodyEnd);
+        if (!isTrailerAt(bodyEnd)) {
+            return passOver(start, "BodyLength does not end at the CheckSum");
+        }
+        if (!isChecksumAt(bodyEnd, Fix.checksum(bytes, start, bodyEnd))) {
+            onGarbled.accept("the CheckSum is wrong");
+        } else if (message.index(bodyStart, bodyEnd)) {
+            handler.accept(message);
+        } else {
+            onGarbled.accept("MsgType must be the third field, and each field of the form tag=value");
+        }
         return bodyEnd + Fix.TRAILER_BYTES;
     }
 
-    private void checkTrailer(int at, int checksum) {
-        if (bytes[at - 1] != Fix.SEPARATOR || bytes[at] != '1' || bytes[at + 1] != '0' || bytes[at + 2] != '=') {
-            throw new FixFormatException("BodyLength does not end at the CheckSum");
+    private int passOver(int start, String reason) {
+        onGarbled.accept(reason);
+        int next = start + 1;
+        while (next < filled && bytes[next] != Fix.PREFIX[0]) {
+            next++;
         }
-        if (bytes[at + 3] != '0' + checksum / 100
-                || bytes[at + 4] != '0' + checksum / 10 % 10
-                || bytes[at + 5] != '0' + checksum % 10
-                || bytes[at + 6] != Fix.SEPARATOR) {
-            throw new FixFormatException("the CheckSum is wrong");
-        }
+        return next;
+    }
+
+    private boolean isTrailerAt(int at) {
+        return bytes[at - 1] == Fix.SEPARATOR && bytes[at] == '1' && bytes[at + 1] == '0' && bytes[at + 2] == '=';
+    }
+
+    private boolean isChecksumAt(int at, int checksum) {
+        return bytes[at + 3] == '0' + checksum / 100
+                && bytes[at + 4] == '0' + checksum / 10 % 10
+                && bytes[at + 5] == '0' + checksum % 10
+                && bytes[at + 6] == Fix.SEPARATOR;
     }
 }

@@ -47,6 +47,7 @@ abstract class DropCopyScene {
     long firmsClockErrorNanos;
     long firmsLastNumber;
     String firmsName = "FIRM";
+    String firmsTarget = Fix.VENUE;
     int firmsFrontEnd;
 
     @BeforeEach
@@ -131,8 +132,9 @@ abstract class DropCopyScene {
     final class Firm implements LinkHandler {
         final List<String> heard = new ArrayList<>();
         final List<Long> reportNumbers = new ArrayList<>();
+        final List<String> rejections = new ArrayList<>();
         private final FixReader reader = new FixReader(this::note);
-        private final FixWriter writer = new FixWriter(firmsName, Fix.VENUE);
+        private final FixWriter writer = new FixWriter(firmsName, firmsTarget);
         final Link link = venue.connect(frontEnds.get(firmsFrontEnd), Wire.RAW, this);
         private long number = firmsLastNumber;
         long sendingNanos;
@@ -169,7 +171,9 @@ abstract class DropCopyScene {
             number = sentAs - 1;
             send(
                     Fix.BUSINESS_REJECT,
-                    body -> body.character(Tag.POSS_DUP_FLAG, 'Y').integer(Tag.REF_SEQ_NUM, rejected));
+                    body -> body.character(Tag.POSS_DUP_FLAG, 'Y')
+                            .time(Tag.ORIG_SENDING_TIME, 0)
+                            .integer(Tag.REF_SEQ_NUM, rejected));
             number = last;
         }
 
@@ -217,6 +221,10 @@ abstract class DropCopyScene {
                 line += message.has(tag) ? " " + message.text(tag) : "";
             }
             heard.add(line);
+            if (message.has(Tag.SESSION_REJECT_REASON)) {
+                rejections.add("of " + message.integer(Tag.REF_SEQ_NUM) + ", tag " + message.integer(Tag.REF_TAG_ID)
+                        + ", reason " + message.integer(Tag.SESSION_REJECT_REASON));
+            }
             if (message.has(Tag.SECONDARY_ORDER_ID)) {
                 reportNumbers.add(message.integer(Tag.SECONDARY_ORDER_ID));
             }

@@ -4,6 +4,7 @@ import static meridian.harness.feeds.Listings.PASSWORD;
 import static meridian.harness.feeds.Listings.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,9 @@ import meridian.platform.config.ClusterLayout;
 import meridian.protocol.Credential;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quickfix.Session;
+import quickfix.fix44.NewOrderSingle;
+import quickfix.fix44.TestRequest;
 
 /** The command and the settings in docs/drop-copy.md, as they stand, against a cluster with keys. */
 class FixSampleTest {
@@ -56,6 +60,7 @@ class FixSampleTest {
                         PATIENCE,
                         () -> Await.unless(!firm.balanceChanges().isEmpty(), "none"));
                 assertThat(firm.balanceChanges()).containsExactly("Deposit 1.25 USD");
+                skipNumbersAndSendAnOrder(firm);
             }
 
             settings.put("TargetCompID", "Meridian");
@@ -70,6 +75,19 @@ class FixSampleTest {
             }
             assertThat(cluster.process(frontEnd.name()).log()).content().doesNotContain(PASSWORD);
         }
+    }
+
+    private static void skipNumbersAndSendAnOrder(StockInitiator firm) throws IOException {
+        Session session = firm.session();
+        session.setNextSenderMsgSeqNum(session.getExpectedSenderNum() + 5);
+        session.send(new NewOrderSingle());
+        session.send(new TestRequest());
+        List<String> answers = List.of("drop copy takes only session messages", "ResendRequest", "tag 112 is missing");
+        Await.until("the answers", PATIENCE, () -> Await.unless(firm.complaints.size() >= answers.size(), "too few"));
+
+        assertThat(firm.complaints).containsExactlyElementsOf(answers);
+        assertThat(firm.rejects).isEmpty();
+        assertThat(firm.logons()).isOne();
     }
 
     /** Makes the trust store beside the authority's certificate, and returns all the settings but the addresses. */

@@ -32,10 +32,12 @@ import quickfix.field.TradeReportID;
 import quickfix.field.TradeRequestID;
 import quickfix.field.TradeRequestType;
 import quickfix.field.Username;
+import quickfix.fix44.BusinessMessageReject;
 import quickfix.fix44.CollateralReport;
 import quickfix.fix44.Logon;
 import quickfix.fix44.Logout;
 import quickfix.fix44.Reject;
+import quickfix.fix44.ResendRequest;
 import quickfix.fix44.TradeCaptureReportRequest;
 import quickfix.fix44.TradeCaptureReportRequestAck;
 
@@ -43,6 +45,8 @@ import quickfix.fix44.TradeCaptureReportRequestAck;
 final class StockInitiator extends ApplicationAdapter implements StockEngine {
     final Queue<String> execIds = new ConcurrentLinkedQueue<>();
     final Queue<String> rejects = new ConcurrentLinkedQueue<>();
+    /** The venue's, about what this engine has sent. */
+    final Queue<String> complaints = new ConcurrentLinkedQueue<>();
 
     private final SessionID id;
     private final Queue<Long> reportNumbers = new ConcurrentLinkedQueue<>();
@@ -101,6 +105,10 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
 
     @Override
     public void fromApp(Message report, SessionID session) throws FieldNotFound, UnsupportedMessageType {
+        if (report instanceof BusinessMessageReject) {
+            complaints.add(report.getString(Text.FIELD));
+            return;
+        }
         if (report instanceof TradeCaptureReportRequestAck) {
             texts.add(report.getString(Text.FIELD));
             return;
@@ -128,6 +136,10 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     public void fromAdmin(Message message, SessionID session) throws FieldNotFound {
         if (message instanceof Logout) {
             texts.add(message.getString(Text.FIELD));
+        } else if (message instanceof Reject) {
+            complaints.add(message.getString(Text.FIELD));
+        } else if (message instanceof ResendRequest) {
+            complaints.add("ResendRequest");
         }
     }
 
