@@ -37,6 +37,9 @@ import org.agrona.DirectBuffer;
  * {@link DamagedStateException} it is good only for evidence.
  */
 public final class Core extends ExchangeView implements RecordHandler {
+    /** The leader ticks as often, so nothing takes notice of a shorter gap between records. */
+    private static final long SHORTEST_OUTAGE_NANOS = 100_000_000;
+
     private final State state;
     private final Transcript transcript = new Transcript();
     private final Publisher publisher;
@@ -49,7 +52,6 @@ public final class Core extends ExchangeView implements RecordHandler {
     private final NavigableSet<Long> toReject = new TreeSet<>();
     private long nextToReject;
     private MisplacedSwitch misplacedSwitch;
-    private long transcribedBytes;
 
     public Core(OutputHandler handler) {
         this(KnownVersions.ALL, handler);
@@ -61,7 +63,7 @@ public final class Core extends ExchangeView implements RecordHandler {
     }
 
     private Core(State state, long chainValue, OutputHandler handler) {
-        this(state, new Margin(state), new Publisher(chainValue, handler));
+        this(state, new Margin(state), new Publisher(state.version.known(), chainValue, handler));
     }
 
     private Core(State state, Margin margin, Publisher publisher) {
@@ -105,11 +107,11 @@ public final class Core extends ExchangeView implements RecordHandler {
             DirectBuffer payload,
             int offset,
             int length) {
-        state.store.trusting = true;
+        state.store.trust();
         try {
             apply(sequence, timeNanos, kind, writerId, payload, offset, length);
         } finally {
-            state.store.trusting = false;
+            state.store.stopTrusting();
         }
     }
 
@@ -123,12 +125,11 @@ public final class Core extends ExchangeView implements RecordHandler {
             int length) {
         state.venue.beginRecord(sequence, timeNanos);
         long gapNanos = timeNanos - state.venue.lastTimeNanos();
-        state.nodes.onTimePassed(gapNanos);
-        state.storage.onTimePassed(gapNanos);
-        state.riskWatch.onTimePassed(gapNanos);
-        recentStarts().onTimePassed(gapNanos, timeNanos);
+        if (gapNanos > SHORTEST_OUTAGE_NANOS) {
+            onTimePassed(gapNanos, timeNanos);
+        }
         input.load(kind, writerId, payload, offset, length);
-        input.begin(transcript);
+        input.begin(transcript, sequence, timeNanos);
         if (sequence == nextToReject) {
             passOver(kind, writerId);
         } else {
@@ -139,7 +140,14 @@ public final class Core extends ExchangeView implements RecordHandler {
         }
         state.footprint.countHoldings();
         state.venue.finishRecord();
-        transcribedBytes += transcript.endRecord(sequence, stateHash());
+        transcript.endRecord(stateHash());
+    }
+
+    private void onTimePassed(long gapNanos, long timeNanos) {
+        state.nodes.onTimePassed(gapNanos);
+        state.storage.onTimePassed(gapNanos);
+        state.riskWatch.onTimePassed(gapNanos);
+        recentStarts().onTimePassed(gapNanos, timeNanos);
     }
 
     private void dispatch(RecordKind kind, int writerId) {
@@ -191,7 +199,7 @@ public final class Core extends ExchangeView implements RecordHandler {
 
     /** The size of all the input and output of this copy so far, with 16 bytes or more added for each message. */
     public long transcribedBytes() {
-        return transcribedBytes;
+        return transcript.encodedBytes();
     }
 
     /** Returns a faster way in for many records at a time. The handler must pass each on to this core. */

@@ -86,7 +86,11 @@ final class Requests {
     private final ActivateDecoder activate;
     private final VersionSwitch versionSwitch;
     private final SetVersionDecoder setVersion;
+    private final OrderEntry entry;
+    private final Cancels cancels;
     private final OrderRequest newOrder;
+    private final CancelRequest cancel;
+    private final ReplaceRequest replace;
 
     /** Why the present request is rejected unless it cancels something, or null. */
     private RejectReason barred;
@@ -103,8 +107,12 @@ final class Requests {
         this.activate = input.bind(new ActivateDecoder()::wrap);
         this.versionSwitch = admin.versionSwitch();
         this.setVersion = input.bind(new SetVersionDecoder()::wrap);
+        this.entry = trading.entry();
+        this.cancels = trading.cancels();
         this.newOrder = input.bindRequest(OrderRequest::new);
-        routeTraders(trading.entry(), trading.cancels(), trading.massCancels());
+        this.cancel = input.bindRequest(CancelRequest::new);
+        this.replace = input.bindRequest(ReplaceRequest::new);
+        routeTraders(trading.massCancels());
         routeMarkets(admin.markets());
         routeMembers(admin.members());
         routeFirms(admin.firms());
@@ -154,14 +162,14 @@ final class Requests {
             return RejectReason.Overloaded; // Not the trader's fault, so it is free.
         }
         barred = whyBarred();
-        boolean cancel = input.templateId() == CancelOrderDecoder.TEMPLATE_ID
+        boolean cancelling = input.templateId() == CancelOrderDecoder.TEMPLATE_ID
                 || input.templateId() == MassCancelDecoder.TEMPLATE_ID;
-        if (barred != null && !cancel) {
+        if (barred != null && !cancelling) {
             return barred;
         }
         int openBefore = session.openOrders();
         RejectReason refusal = dispatch(clientOrderId);
-        boolean usefulCancel = cancel && session.openOrders() < openBefore;
+        boolean usefulCancel = session.openOrders() < openBefore && cancelling;
         if (barred != null && !usefulCancel) {
             return barred;
         }
@@ -187,7 +195,22 @@ final class Requests {
                 && newOrder.timeInForce() == TimeInForce.ImmediateOrCancel;
     }
 
+    /** Nearly all requests are a trader's, in the present form of one of three templates, and so would pass the checks of form. */
     private RejectReason dispatch(long clientOrderId) {
+        int template = session.isTrader() ? input.templateId() : 0;
+        if (template == NewOrderDecoder.TEMPLATE_ID && input.isExactly(NewOrderDecoder.BLOCK_LENGTH)) {
+            return entry.onNewOrder(ticket, clientOrderId, newOrder);
+        }
+        if (template == CancelOrderDecoder.TEMPLATE_ID && input.isExactly(CancelOrderDecoder.BLOCK_LENGTH)) {
+            return cancels.onCancel(ticket, clientOrderId, cancel);
+        }
+        if (template == ReplaceOrderDecoder.TEMPLATE_ID && input.isExactly(ReplaceOrderDecoder.BLOCK_LENGTH)) {
+            return entry.onReplace(ticket, clientOrderId, replace);
+        }
+        return dispatchAnyForm(clientOrderId);
+    }
+
+    private RejectReason dispatchAnyForm(long clientOrderId) {
         RejectReason refusal = checkForm();
         if (refusal == null && session.isOutdated() && input.observedAt() != 0) {
             return RejectReason.StaleIndex;
@@ -214,10 +237,9 @@ final class Requests {
         return input.isZeroFrom(template.longestBlock()) ? null : RejectReason.FeatureNotActive;
     }
 
-    private void routeTraders(OrderEntry entry, Cancels cancels, MassCancels massCancels) {
+    private void routeTraders(MassCancels massCancels) {
         int traders = bit(SessionKind.Trader);
-        CancelRequest cancel = input.bindRequest(CancelRequest::new);
-        ReplaceRequest replace = input.bindRequest(ReplaceRequest::new);
+
         MassCancelDecoder massCancel = input.bind(new MassCancelDecoder()::wrap);
 
         routeExtended(

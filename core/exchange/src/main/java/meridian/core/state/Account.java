@@ -102,7 +102,7 @@ public final class Account extends Cursor {
     }
 
     void countOpenOrders(int change) {
-        add(OPEN_ORDERS, change);
+        count(OPEN_ORDERS, change);
     }
 
     /** Whether its orders are threaded into rings by session and book, which {@link OpenOrders} does only once they are many. */
@@ -129,7 +129,7 @@ public final class Account extends Cursor {
     }
 
     public void countPositions(int change) {
-        add(POSITIONS, change);
+        count(POSITIONS, change);
     }
 
     public int maxIcebergs() {
@@ -200,9 +200,9 @@ public final class Account extends Cursor {
     /** Adds terms that, were their marks to double, would change by at most {@code swing} together. */
     public void addRequirement(long amount, long swing, int terms) {
         add(REQUIREMENT, amount);
-        set(
+        count(
                 SENSITIVITY,
-                Math.min(get(SENSITIVITY) + (swing >> Drift.PART_BITS) + (long) terms * ROUNDINGS, SENSITIVITY.ones()));
+                Math.min((swing >> Drift.PART_BITS) + (long) terms * ROUNDINGS, SENSITIVITY.ones() - get(SENSITIVITY)));
     }
 
     /** Where its part of the {@link OrderIndex} lies, or 0 before its first order. */
@@ -225,7 +225,8 @@ public final class Account extends Cursor {
     }
 
     int countIndexEntries(int change) {
-        return (int) add(INDEX_ENTRIES, change);
+        count(INDEX_ENTRIES, change);
+        return getInt(INDEX_ENTRIES);
     }
 
     /** Where its part of the {@link HoldingIndex} lies, or 0 before its first holding. */
@@ -249,6 +250,7 @@ public final class Account extends Cursor {
     }
 
     int countHoldings(int change) {
-        return (int) add(HOLDINGS, change);
+        count(HOLDINGS, change);
+        return getInt(HOLDINGS);
     }
 }

@@ -1,7 +1,6 @@
 package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
-import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Cursor;
 
@@ -36,16 +35,15 @@ public abstract class AccountCursor extends Cursor {
                 "an index leads to the record that it names");
     }
 
-    final void addIfAbsent(Account account, int id, int width) {
-        if (row() == NONE) {
-            moveToNew(table, AccountTable.key(account.id(), id), width);
-            table.enter(account, id, row());
-        }
+    /** For a cursor on the blank row. */
+    final void add(Account account, long indexKey, int id, int width) {
+        moveToNew(table, AccountTable.key(account.id(), id), width);
+        table.enter(account, indexKey, id, row());
     }
 
     /** All of its fields must be 0 by now. */
-    final void remove(Account account, int width) {
-        table.leave(account, id(), row());
+    final void remove(Account account, long indexKey, int width) {
+        table.leave(account, indexKey, id(), row());
         recycle(table, 0, width);
     }
 }

@@ -7,12 +7,14 @@ import meridian.core.store.SummedSlabs;
 
 /** A bit for each account ID, 64 to a word. */
 public final class AccountSet extends SummedSlabs {
+    private static final int WORD_BITS = 6;
+
     public AccountSet(Store store) {
         super(store);
     }
 
     public boolean contains(int account) {
-        return (getLong(account / Long.SIZE) & 1L << account) != 0;
+        return (getLong(account >>> WORD_BITS) & 1L << account) != 0;
     }
 
     /** The lowest member above this ID. There must be one. */
@@ -28,11 +30,11 @@ public final class AccountSet extends SummedSlabs {
 
     public void add(int account) {
         if (!contains(account)) {
-            setLong(account / Long.SIZE, getLong(account / Long.SIZE) | 1L << account);
+            setLong(account >>> WORD_BITS, getLong(account >>> WORD_BITS) | 1L << account);
         }
     }
 
     public void remove(int account) {
-        setLong(account / Long.SIZE, getLong(account / Long.SIZE) & ~(1L << account));
+        setLong(account >>> WORD_BITS, getLong(account >>> WORD_BITS) & ~(1L << account));
     }
 }

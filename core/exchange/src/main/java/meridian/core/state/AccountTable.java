@@ -90,7 +90,15 @@ public abstract class AccountTable extends PooledTable {
 
     /** The record's row, not yet checked, or {@link #NONE}. */
     final int find(long holdingsBlock, int id) {
-        return index.buckets.find(holdingsBlock, HoldingIndex.key(kind, id), 0);
+        return findByKey(holdingsBlock, indexKey(id));
+    }
+
+    final int findByKey(long holdingsBlock, long indexKey) {
+        return index.buckets.find(holdingsBlock, indexKey);
+    }
+
+    final long indexKey(int id) {
+        return HoldingIndex.key(kind, id);
     }
 
     /** The same for any account ID at all. */
@@ -98,13 +106,13 @@ public abstract class AccountTable extends PooledTable {
         return find(Account.holdingsBlock(accounts, account), id);
     }
 
-    void enter(Account account, int id, int row) {
-        index.add(account, kind, id, row);
+    void enter(Account account, long indexKey, int id, int row) {
+        index.add(account, indexKey, id, row);
         count++;
     }
 
-    void leave(Account account, int id, int row) {
-        index.remove(account, kind, id, row);
+    void leave(Account account, long indexKey, int id, int row) {
+        index.remove(account, indexKey, id, row);
         count--;
     }
 
@@ -113,7 +121,7 @@ public abstract class AccountTable extends PooledTable {
         Account owner = new Account(accounts);
         invariant(owner.find(account(key)), "a record belongs to an account");
         int row = take(key);
-        enter(owner, id(key), row);
+        enter(owner, indexKey(id(key)), id(key), row);
         return row;
     }
 

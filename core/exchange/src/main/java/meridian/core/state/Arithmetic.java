@@ -11,7 +11,7 @@ public final class Arithmetic {
 
     /** Rounds toward zero. */
     public static long bps(long amount, long rate) {
-        return isSmall(amount, rate) ? amount * rate / BPS : truncate(amount, rate, BPS);
+        return truncate(amount, rate, BPS);
     }
 
     public static long bpsUp(long amount, long rate) {
@@ -44,6 +44,11 @@ public final class Arithmetic {
                 .multiply(BigInteger.valueOf(c))
                 .add(BigInteger.valueOf(divisor - 1))
                 .divide(BigInteger.valueOf(divisor));
+    }
+
+    /** Is -1 unless the value is 0, without a branch. */
+    public static long maskUnlessZero(long value) {
+        return (value | -value) >> Long.SIZE - 1;
     }
 
     public static long clamp(long value, long limit) {

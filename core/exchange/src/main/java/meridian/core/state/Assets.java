@@ -1,6 +1,7 @@
 package meridian.core.state;
 
 import meridian.core.store.Column;
+import meridian.core.store.Cursor;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
@@ -11,13 +12,16 @@ public final class Assets extends DenseTable {
     /** All perpetuals settle in this asset. */
     public static final int MARGIN_ASSET = 1;
 
-    private static final Layout LAYOUT = new Layout("asset", 8);
+    private static final int WIDTH = 8;
+    private static final Layout LAYOUT = new Layout("asset", WIDTH);
     private static final Column LISTED = LAYOUT.unsigned("listed", Layout.FLAG_BITS);
     private static final Column DECIMALS = LAYOUT.unsigned("decimals", Byte.SIZE);
     private static final Column SUPPLY = LAYOUT.number("supply");
     private static final Column FEES = LAYOUT.number("fees");
     private static final Column OVERDRAWN = LAYOUT.number("overdrawn");
     private static final Column[] SYMBOL = LAYOUT.numbers("symbol", ListAssetDecoder.symbolLength() / Long.BYTES);
+
+    private final Fees[] fees = new Fees[MAX_ID + 1];
 
     Assets(Store store) {
         super(store, LAYOUT);
@@ -63,6 +67,26 @@ public final class Assets extends DenseTable {
     }
 
     public void addFees(int asset, long amount) {
-        add(checkUnlessTrusting(asset), FEES, amount);
+        add(check(asset), FEES, amount);
+    }
+
+    /** A cursor that stays on one asset's fees, for its books. */
+    static final class Fees extends Cursor {
+        Fees(Assets table, int asset) {
+            super(table, WIDTH);
+            moveTo(asset, WIDTH);
+        }
+
+        void add(long amount) {
+            check(WIDTH);
+            add(FEES, amount);
+        }
+    }
+
+    Fees feesOf(int asset) {
+        if (fees[asset] == null) {
+            fees[asset] = new Fees(this, asset);
+        }
+        return fees[asset];
     }
 }

@@ -1,6 +1,7 @@
 package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
+import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Column;
 import meridian.core.store.Layout;
@@ -24,9 +25,21 @@ public final class Balance extends AccountCursor {
         return this;
     }
 
-    /** Follows {@link #find} with the same IDs. */
+    void findMargin(int account) {
+        moveTo(balances.marginRow(account), account, Assets.MARGIN_ASSET, WIDTH);
+    }
+
+    /** Finds what an order on this side of a spot book holds some of. */
+    Balance findHeld(Account account, BookSide spot) {
+        moveTo(balances.findByKey(account.holdingsBlock(), spot.holdingKey), account.id(), spot.heldAsset(), WIDTH);
+        return this;
+    }
+
+    /** Follows a search for the same IDs. */
     void addIfAbsent(Account account, int asset) {
-        addIfAbsent(account, asset, WIDTH);
+        if (row() == NONE) {
+            add(account, balances.indexKey(asset), asset, WIDTH);
+        }
     }
 
     long amount() {
@@ -52,7 +65,7 @@ public final class Balance extends AccountCursor {
 
     void removeIfEmpty(Account account) {
         if ((amount() | holds()) == 0 && id() > Assets.MARGIN_ASSET) {
-            remove(account, WIDTH);
+            remove(account, balances.indexKey(id()), WIDTH);
         }
     }
 }

@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 import meridian.core.store.SummedSlabs;
 
@@ -44,21 +45,31 @@ public final class Balances extends AccountTable {
 
     /** Returns the new balance. */
     public long credit(Account account, int asset, long amount) {
-        asked.find(account.id(), asset).addIfAbsent(account, asset);
         if (asset == Assets.MARGIN_ASSET) {
             noteChange(account.id(), 0);
         }
+        asked.find(account.id(), asset);
+        return creditAsked(account, asset, amount);
+    }
+
+    /** Credits what an order on this side of a spot book would hold. The caller has noted the change. */
+    long creditHeld(Account account, BookSide spot, long amount) {
+        asked.findHeld(account, spot);
+        return creditAsked(account, spot.heldAsset(), amount);
+    }
+
+    private long creditAsked(Account account, int asset, long amount) {
+        asked.addIfAbsent(account, asset);
         long balance = credit(asked, amount);
         asked.removeIfEmpty(account);
         return balance;
     }
 
     long credit(Balance balance, long amount) {
-        int asset = balance.id();
-        long before = balance.amount();
         long after = balance.credit(amount);
+        long before = after - amount;
         if ((before | after) < 0) {
-            assets.addOverdrawn(asset, Math.min(0, before) - Math.min(0, after));
+            assets.addOverdrawn(balance.id(), Math.min(0, before) - Math.min(0, after));
         }
         return after;
     }
@@ -71,17 +82,23 @@ public final class Balances extends AccountTable {
 
     /** Not yet checked, or {@link #NONE}. */
     int rowOf(int account, int asset) {
-        int row = asset == Assets.MARGIN_ASSET ? peekMarginRow(account) : NONE;
-        return row != NONE ? row : locate(account, asset);
+        return asset == Assets.MARGIN_ASSET ? marginRow(account) : locate(account, asset);
     }
 
-    int peekMarginRow(int account) {
-        return marginRows.getInt(account);
+    /** Likewise. */
+    int marginRow(int account) {
+        int row = marginRows.getInt(account);
+        return row != NONE ? row : locate(account, Assets.MARGIN_ASSET);
+    }
+
+    /** For reading ahead: replaces each account with that row. */
+    void findMarginRows(Numbers accounts) {
+        marginRows.replaceWithInts(accounts);
     }
 
     @Override
-    void enter(Account account, int asset, int row) {
-        super.enter(account, asset, row);
+    void enter(Account account, long indexKey, int asset, int row) {
+        super.enter(account, indexKey, asset, row);
         if (asset == Assets.MARGIN_ASSET) {
             marginRows.setInt(account.id(), row);
             inMarginAsset++;

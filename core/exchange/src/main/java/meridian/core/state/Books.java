@@ -21,13 +21,12 @@ public final class Books {
 
     /** Whether an order on this side at this price would meet a resting one. */
     public boolean crosses(Instrument instrument, Side side, long price) {
-        long best = instrument.bestPrice(Sides.opposite(side));
-        return best != 0 && Sides.reaches(side, price, best);
+        return instrument.side(side).crosses(price);
     }
 
     /** The order with the highest priority, or {@code NONE}. */
-    public int first(Instrument instrument, Side side) {
-        return firstAt(instrument.bestLevel(side));
+    public int first(BookSide side) {
+        return firstAt(side.bestLevel());
     }
 
     /** The order next in priority, or {@code NONE}. */
@@ -45,39 +44,36 @@ public final class Books {
     }
 
     /** Puts an order at the back of its level, just before the feed says so. Returns the level's new quantity. */
-    public long add(Instrument instrument, Order order, long shownQuantity) {
+    public long add(BookSide side, Order order, long shownQuantity) {
         if (!order.hasRow()) {
             order.takeRow();
         }
         order.setShown(shownQuantity);
-        order.setJoined(instrument.lastFeedNumber() + 1);
-        return enqueue(instrument, order);
+        order.setJoined(side.instrument.lastFeedNumber() + 1);
+        return enqueue(side, order);
     }
 
-    long enqueue(Instrument instrument, Order order) {
-        int joined = levels.occupy(Levels.rung(instrument, Sides.sells(order.side()), order.price()));
-        long best = instrument.bestPrice(order.side());
-        if (best == 0 || !Sides.reaches(order.side(), best, order.price())) {
-            instrument.setBest(order.side(), order.price(), joined);
+    long enqueue(BookSide side, Order order) {
+        int joined = levels.occupy(side.rung(order.price()));
+        long best = side.bestPrice();
+        if (!side.reaches(best, order.price()) || best == 0) {
+            side.setBest(order.price(), joined);
         }
-        int last = level.moveTo(joined).last();
+        int last = level.moveTo(joined).append(order.row());
         order.joinLevel(joined, last);
-        if (last == NONE) {
-            level.setFirst(order.row());
-        } else {
+        if (last != NONE) {
             orders.set(last, Order.QUEUE.next(), order.row());
         }
-        level.setLast(order.row());
         return level.addQuantity(order.shown());
     }
 
     /** Takes some of what an order shows; one that then shows nothing leaves the book. Returns the level's new quantity. */
-    public long reduce(Instrument instrument, Order order, long quantity) {
+    public long reduce(BookSide side, Order order, long quantity) {
         long levelQuantity = level.moveTo(order.level()).addQuantity(-quantity);
         long shown = order.shown() - quantity;
         order.setShown(shown);
         if (shown == 0) {
-            dequeue(instrument, order);
+            dequeue(side, order);
         }
         return levelQuantity;
     }
@@ -85,8 +81,8 @@ public final class Books {
     /** Visits whole levels behind a price (0 for all) until it has seen enough. Returns the last price, or 0 at the end. */
     public long forEachOrder(Instrument instrument, Side side, long behindPrice, int enough, Consumer<Order> visitor) {
         int row = behindPrice == 0
-                ? first(instrument, side)
-                : firstAt(levels.behindRung(Levels.rung(instrument, Sides.sells(side), behindPrice)));
+                ? first(instrument.side(side))
+                : firstAt(levels.behindRung(instrument.side(side).rung(behindPrice)));
         Order order = new Order(orders);
         long price = behindPrice;
         long joined = 0;
@@ -103,7 +99,7 @@ public final class Books {
         return 0;
     }
 
-    private void dequeue(Instrument instrument, Order order) {
+    private void dequeue(BookSide side, Order order) {
         int ahead = order.ahead();
         int behind = order.behind();
 
@@ -118,18 +114,20 @@ public final class Books {
             orders.set(behind, Order.QUEUE.previous(), ahead);
         }
         if ((ahead | behind) == NONE) {
-            closeLevel(instrument, order.side(), order.level());
+            closeLevel(side, order.level());
         }
         order.leaveLevel();
     }
 
-    private void closeLevel(Instrument instrument, Side side, int emptied) {
+    private void closeLevel(BookSide side, int emptied) {
         invariant(level.quantity() == 0, "an empty level shows nothing");
-        if (emptied == instrument.bestLevel(side)) {
+        if (emptied == side.bestLevel()) {
             int next = levels.behind(emptied);
-            instrument.setBest(side, next == NONE ? 0 : levels.price(instrument, side, next), next);
+            side.setBest(next == NONE ? 0 : side.price(levels.rung(next)), next);
         }
-        levels.vacate(emptied);
+        if (level.vacate()) {
+            levels.removePage(Levels.page(emptied));
+        }
     }
 
     private int firstAt(int occupied) {

@@ -68,7 +68,8 @@ public final class ClearingSession extends Cursor {
     }
 
     public long nextReportNumber() {
-        return add(REPORTS, 1);
+        hashIn(weighedAdd(REPORTS, 1));
+        return get(REPORTS);
     }
 
     /** The number that answered the Logon of the connection which has the session, or 0. */

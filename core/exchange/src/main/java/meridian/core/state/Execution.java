@@ -1,7 +1,5 @@
 package meridian.core.state;
 
-import meridian.protocol.sbe.Side;
-
 /** The execution being settled. One object serves them all. */
 public final class Execution {
     private final Venue venue;
@@ -15,11 +13,11 @@ public final class Execution {
     }
 
     /** @param maker the side in whose favour the notional is rounded */
-    public void begin(Instrument instrument, long price, long quantity, Side maker) {
+    public void begin(BookSide maker, long price, long quantity) {
         this.id = venue.nextExecutionId();
         this.price = price;
         this.quantity = quantity;
-        this.notional = Sides.signed(maker, instrument.down(price, Sides.signed(maker, quantity)));
+        this.notional = maker.signed(maker.instrument.down(price, maker.signed(quantity)));
     }
 
     public long id() {

@@ -1,5 +1,7 @@
 package meridian.core.state;
 
+import static meridian.core.store.Invariant.invariant;
+
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -41,6 +43,10 @@ public final class Footprint extends DenseTable {
 
     private final State state;
 
+    // Copies, which every record reads.
+    private long mostOrders;
+    private long mostHoldings;
+
     Footprint(State state) {
         super(state.store, LAYOUT);
         this.state = state;
@@ -60,24 +66,33 @@ public final class Footprint extends DenseTable {
         }
     }
 
+    /** Whether one more order or holding would be more than there have ever been. If not, any order fits. */
+    public boolean mayGrow() {
+        return state.openOrders.count() >= mostOrders || holdings() >= mostHoldings;
+    }
+
     /** Traders leave a sixteenth to the operator, or they could stop all withdrawals. Large accounts leave another to the small. */
     public boolean fitsOrder(boolean largeAccount, boolean mayRest, boolean newHolding) {
-        long more = (mayRest && state.openOrders.count() >= get(checkUnlessTrusting(ROW), MOST_ORDERS)
-                        ? ORDER_BYTES
-                        : 0)
-                + (newHolding && holdings() >= get(checkUnlessTrusting(ROW), MOST_HOLDINGS) ? HOLDING_BYTES : 0);
+        long more = (mayRest && state.openOrders.count() >= mostOrders ? ORDER_BYTES : 0)
+                + (newHolding && holdings() >= mostHoldings ? HOLDING_BYTES : 0);
         return more == 0 || bytes() + more <= room() * (largeAccount ? 14 : 15) / 16;
     }
 
     /** For an order that has its position, and is not yet on the book. */
     public void countOrder(boolean mayRest, boolean mayBringBalance) {
-        raise(MOST_ORDERS, mayRest ? state.openOrders.count() + 1 : 0);
-        raise(MOST_HOLDINGS, holdings() + (mayBringBalance ? 1 : 0));
+        if (state.openOrders.count() >= mostOrders && mayRest) {
+            raise(MOST_ORDERS, state.openOrders.count() + 1);
+        }
+        if (holdings() >= mostHoldings) {
+            raise(MOST_HOLDINGS, holdings() + (mayBringBalance ? 1 : 0));
+        }
     }
 
     /** For the end of each record. */
     public void countHoldings() {
-        raise(MOST_HOLDINGS, holdings());
+        if (holdings() > mostHoldings) {
+            raise(MOST_HOLDINGS, holdings());
+        }
     }
 
     private int holdings() {
@@ -146,6 +161,20 @@ public final class Footprint extends DenseTable {
     private void raise(Column most, int count) {
         if (count > get(ROW, most)) {
             set(check(ROW), most, count);
+            derive(ROW);
         }
+    }
+
+    @Override
+    protected void derive(int row) {
+        mostOrders = get(ROW, MOST_ORDERS);
+        mostHoldings = get(ROW, MOST_HOLDINGS);
+    }
+
+    @Override
+    protected void checkCopies(int from, int to) {
+        invariant(
+                to <= ROW || mostOrders == get(check(ROW), MOST_ORDERS) && mostHoldings == get(ROW, MOST_HOLDINGS),
+                "the footprint's copies match its row");
     }
 }

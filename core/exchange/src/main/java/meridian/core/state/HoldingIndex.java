@@ -28,13 +28,13 @@ final class HoldingIndex {
         return Buckets.key(Buckets.withId(HashSalt.mix(2L * id + kind), id), kind);
     }
 
-    void add(Account account, int kind, int id, int row) {
+    void add(Account account, long key, int id, int row) {
         count(account, 1);
-        buckets.add(account.holdingsBlock(), Buckets.entry(key(kind, id), id, row));
+        buckets.add(account.holdingsBlock(), Buckets.entry(key, id, row));
     }
 
-    void remove(Account account, int kind, int id, int row) {
-        buckets.remove(account.holdingsBlock(), Buckets.entry(key(kind, id), id, row));
+    void remove(Account account, long key, int id, int row) {
+        buckets.remove(account.holdingsBlock(), Buckets.entry(key, id, row));
         count(account, -1);
     }
 

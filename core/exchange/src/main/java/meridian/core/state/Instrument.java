@@ -18,41 +18,122 @@ public final class Instrument extends Cursor {
 
     private final Instruments table;
 
-    // Copies of the fixed terms that are read many times for each order.
-    private final int perpetual;
-    private final int baseAsset;
-    private final int quoteAsset;
-    private final int takerFeeBps;
-    private final int initialMarginBps;
-    private final int slack;
-    private final long tierQuantity;
+    private final Assets.Fees fees;
+    private final BookSide bids;
+    private final BookSide asks;
+
+    // Copies of what orders read and seldom change. The row stays the state, and every change to it is followed by a
+    // new copy.
+    private Rules rules;
+    private long referencePrice;
 
     /** Is 0 if there is a divisor. */
-    private final long multiplier;
+    private long multiplier;
+
+    private long tierQuantity;
+    private long fundingIndex;
+    private long lapseDistance;
+    private long tickSize;
+    private long lotSize;
+    private long maxPrice;
+    private long maxQuantity;
+    private long minNotional;
+    private long maxNotional;
+    private long maxOpenInterest;
+    private long liveUntilNanos;
+    private long quorumUntilNanos;
+    private int baseAtoms;
+    private short baseAsset;
+    private short quoteAsset;
+    private short makerFeeBps;
+    private short takerFeeBps;
+    private short initialMarginBps;
+    private short maintenanceMarginBps;
+    private short slack;
+    private byte perpetual;
+    private byte suspect;
+    private byte open;
+
+    /** Lets damage to the copies be found. */
+    private long sumOfCopies;
 
     Instrument(Instruments table, int id) {
         super(table, Instruments.WIDTH);
         moveTo(id, Instruments.WIDTH);
         this.table = table;
-        perpetual = get(KIND) == InstrumentKind.Perpetual.value() ? 1 : 0;
-        baseAsset = getInt(BASE_ASSET);
-        quoteAsset = getInt(QUOTE_ASSET);
-        takerFeeBps = getInt(TAKER_FEE_BPS);
-        initialMarginBps = getInt(INITIAL_MARGIN_BPS);
-        tierQuantity = get(TIER_QUANTITY);
-        slack = get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK;
+        set(QUORUM_UNTIL, Long.MAX_VALUE);
+        copyRow();
+        fees = table.assets.feesOf(quoteAsset);
+        bids = new BookSide(this, Side.Buy);
+        asks = new BookSide(this, Side.Sell);
+        bids.face(asks);
+        sumOfCopies = sumOfCopies();
+        refresh();
+    }
+
+    private void refresh() {
+        long before = sumOfCopies();
+        copyRow();
+        bids.followReferencePrice();
+        asks.followReferencePrice();
+        sumOfCopies += sumOfCopies() - before;
+    }
+
+    private void copyRow() {
+        rules = RuleVersions.get(getInt(RULES));
+        baseAtoms = getInt(BASE_ATOMS);
+        baseAsset = (short) get(BASE_ASSET);
+        quoteAsset = (short) get(QUOTE_ASSET);
+        makerFeeBps = (short) get(MAKER_FEE_BPS);
+        takerFeeBps = (short) get(TAKER_FEE_BPS);
+        initialMarginBps = (short) get(INITIAL_MARGIN_BPS);
+        maintenanceMarginBps = (short) get(MAINTENANCE_MARGIN_BPS);
+        slack = (short) (get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK);
+        perpetual = (byte) (get(KIND) == InstrumentKind.Perpetual.value() ? 1 : 0);
+        suspect = (byte) Long.signum(get(SUSPECT_PRICE));
+        open = (byte) (status() == InstrumentStatus.Open ? 1 : 0);
+        referencePrice = get(REFERENCE_PRICE);
         multiplier = get(DIVISOR) == 1 ? get(MULTIPLIER) : 0;
+        tierQuantity = get(TIER_QUANTITY);
+        fundingIndex = get(FUNDING_INDEX);
+        lapseDistance = isPerpetual() ? Arithmetic.bps(referencePrice, maintenanceMarginBps() / 2) : Long.MAX_VALUE;
+        tickSize = get(TICK_SIZE);
+        lotSize = get(LOT_SIZE);
+        maxPrice = get(MAX_PRICE);
+        maxQuantity = get(MAX_QUANTITY);
+        minNotional = get(MIN_NOTIONAL);
+        maxNotional = get(MAX_NOTIONAL);
+        maxOpenInterest = get(MAX_OPEN_INTEREST);
+        liveUntilNanos = get(INDEX_TIMEOUT) > 0 ? indexLiveUntilNanos() : Long.MIN_VALUE;
+        quorumUntilNanos = get(QUORUM_UNTIL);
+    }
+
+    private long sumOfCopies() {
+        long prices =
+                referencePrice + fundingIndex + lapseDistance + tickSize + maxPrice + liveUntilNanos + quorumUntilNanos;
+        long amounts = multiplier
+                + tierQuantity
+                + lotSize
+                + maxQuantity
+                + minNotional
+                + maxNotional
+                + maxOpenInterest
+                + baseAtoms;
+        int rates = makerFeeBps + takerFeeBps + initialMarginBps + maintenanceMarginBps + slack;
+        return prices + amounts + rates + baseAsset + quoteAsset + perpetual + suspect + open + bids.sum() + asks.sum();
     }
 
     boolean copiesMatch() {
-        return perpetual == (get(KIND) == InstrumentKind.Perpetual.value() ? 1 : 0)
-                && baseAsset == get(BASE_ASSET)
-                && quoteAsset == get(QUOTE_ASSET)
-                && takerFeeBps == get(TAKER_FEE_BPS)
-                && initialMarginBps == get(INITIAL_MARGIN_BPS)
-                && tierQuantity == get(TIER_QUANTITY)
-                && slack == (get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK)
-                && multiplier == (get(DIVISOR) == 1 ? get(MULTIPLIER) : 0);
+        return sumOfCopies == sumOfCopies();
+    }
+
+    public BookSide side(Side side) {
+        return side(Sides.sells(side));
+    }
+
+    /** @param sells 1 or 0 */
+    BookSide side(int sells) {
+        return sells == 0 ? bids : asks;
     }
 
     public int id() {
@@ -64,8 +145,9 @@ public final class Instrument extends Cursor {
         return this;
     }
 
+    /** Starts bringing what an order needs into the cache, and returns nothing of use. */
     long touchWhole() {
-        return touch(Instruments.WIDTH);
+        return touch() + referencePrice + maxPrice + open + bids.bestPrice() + asks.bestPrice();
     }
 
     public boolean isPerpetual() {
@@ -73,7 +155,7 @@ public final class Instrument extends Cursor {
     }
 
     /** Is 1 for a perpetual and 0 for a spot book. */
-    int perpetualBit() {
+    public int perpetualBit() {
         return perpetual;
     }
 
@@ -85,33 +167,28 @@ public final class Instrument extends Cursor {
         return quoteAsset;
     }
 
-    /** What an order on this side sets aside. */
-    public int heldAsset(Side side) {
-        return isPerpetual() || side == Side.Buy ? quoteAsset() : baseAsset();
-    }
-
     public long tickSize() {
-        return get(TICK_SIZE);
+        return tickSize;
     }
 
     public long lotSize() {
-        return get(LOT_SIZE);
+        return lotSize;
     }
 
     public long maxPrice() {
-        return get(MAX_PRICE);
+        return maxPrice;
     }
 
     public long maxQuantity() {
-        return get(MAX_QUANTITY);
+        return maxQuantity;
     }
 
     public long minNotional() {
-        return get(MIN_NOTIONAL);
+        return minNotional;
     }
 
     public long maxNotional() {
-        return get(MAX_NOTIONAL);
+        return maxNotional;
     }
 
     public int bandBps() {
@@ -119,7 +196,7 @@ public final class Instrument extends Cursor {
     }
 
     public int makerFeeBps() {
-        return (int) get(MAKER_FEE_BPS);
+        return makerFeeBps;
     }
 
     public int takerFeeBps() {
@@ -131,7 +208,7 @@ public final class Instrument extends Cursor {
     }
 
     public int maintenanceMarginBps() {
-        return (int) get(MAINTENANCE_MARGIN_BPS);
+        return maintenanceMarginBps;
     }
 
     public int liquidationFeeBps() {
@@ -143,14 +220,14 @@ public final class Instrument extends Cursor {
     }
 
     public long maxOpenInterest() {
-        return get(MAX_OPEN_INTEREST);
+        return maxOpenInterest;
     }
 
     public void setLimits(long maxPrice, long maxQuantity, long maxOpenInterest) {
         set(MAX_PRICE, maxPrice);
         set(MAX_QUANTITY, maxQuantity);
         set(MAX_OPEN_INTEREST, maxOpenInterest);
-        setReferencePrice(referencePrice()); // The old ceiling may have cut the band short.
+        refresh();
     }
 
     /** As {@link #up}, for amounts that no limit has yet kept inside 64 bits. */
@@ -160,11 +237,15 @@ public final class Instrument extends Cursor {
 
     /** What a quantity is worth at a price, in quote atoms, rounded down. */
     public long down(long price, long quantity) {
-        return multiplier != 0 ? price * quantity * multiplier : Arithmetic.floor(price, quantity, get(DIVISOR));
+        return multiplier != 0 ? price * quantity * multiplier : divided(price, quantity);
     }
 
     public long up(long price, long quantity) {
-        return multiplier != 0 ? price * quantity * multiplier : -down(price, -quantity);
+        return multiplier != 0 ? price * quantity * multiplier : -divided(price, -quantity);
+    }
+
+    private long divided(long price, long quantity) {
+        return Arithmetic.floor(price, quantity, get(DIVISOR));
     }
 
     /** A price times a quantity is in quote atoms once it is multiplied by this and divided by the next. One of them is 1. */
@@ -192,7 +273,7 @@ public final class Instrument extends Cursor {
     }
 
     public long baseAtoms(long quantity) {
-        return quantity * get(BASE_ATOMS);
+        return quantity * baseAtoms;
     }
 
     public long clampPrice(long price) {
@@ -203,16 +284,22 @@ public final class Instrument extends Cursor {
         return InstrumentStatus.get((short) get(STATUS));
     }
 
+    public boolean isOpen() {
+        return open != 0;
+    }
+
     public void setStatus(InstrumentStatus status) {
         set(STATUS, status.value());
+        refresh();
     }
 
     public Rules rules() {
-        return RuleVersions.get((int) get(RULES));
+        return rules;
     }
 
     public void setRules(Rules rules) {
         set(RULES, rules.version());
+        refresh();
     }
 
     public long lastFeedNumber() {
@@ -220,19 +307,18 @@ public final class Instrument extends Cursor {
     }
 
     public long nextFeedNumber() {
-        long number = lastFeedNumber() + 1;
-        set(FEED_MESSAGES, number);
-        return number;
+        hashIn(weighedAdd(FEED_MESSAGES, 1));
+        return lastFeedNumber();
     }
 
     /** The middle of the band: a perpetual's mark, or a spot book's index price, or its last trade if that is stale. */
     public long referencePrice() {
-        return get(REFERENCE_PRICE);
+        return referencePrice;
     }
 
-    /** How far the mark of a perpetual may move against what a resting order has reserved for. */
+    /** How far the mark of a perpetual may move against what a resting order has reserved for. Spot orders never lapse. */
     public long lapseDistance() {
-        return Arithmetic.bps(referencePrice(), maintenanceMarginBps() / 2);
+        return lapseDistance;
     }
 
     public long markPrice() {
@@ -241,21 +327,7 @@ public final class Instrument extends Cursor {
 
     public void setReferencePrice(long price) {
         set(REFERENCE_PRICE, price);
-        set(LOWER_EDGE, edge(Side.Sell, bandBps()));
-        set(UPPER_EDGE, edge(Side.Buy, bandBps()));
-    }
-
-    /** The most aggressive price within this distance of the reference. */
-    public long edge(Side side, int distanceBps) {
-        long tick = tickSize();
-        long reach = Arithmetic.bps(referencePrice(), distanceBps);
-        long price = side == Side.Buy ? referencePrice() + reach : referencePrice() - reach + tick - 1;
-        return clampPrice(price / tick * tick);
-    }
-
-    /** The most aggressive price that an order on this side may have. */
-    public long bandEdge(Side side) {
-        return Sides.pick(side, get(UPPER_EDGE), get(LOWER_EDGE));
+        refresh();
     }
 
     public long indexPrice() {
@@ -269,6 +341,7 @@ public final class Instrument extends Cursor {
     public void setIndexPrice(long price, long observedNanos) {
         set(INDEX_PRICE, price);
         set(INDEX_TIME, observedNanos);
+        refresh();
     }
 
     public int indexTimeoutMillis() {
@@ -282,24 +355,26 @@ public final class Instrument extends Cursor {
 
     public void setSuspectPrice(long price) {
         set(SUSPECT_PRICE, price);
+        refresh();
     }
 
     /** Whether a quorum of its feeds has fresh prices. A book with no feeds needs none. */
     public boolean hasQuorum(long nowNanos) {
-        return nowNanos <= get(QUORUM_UNTIL);
+        return nowNanos <= quorumUntilNanos;
     }
 
     void setQuorumUntilNanos(long nanos) {
         set(QUORUM_UNTIL, nanos);
+        refresh();
     }
 
     /** Spot trading needs no index. */
     public boolean trustsIndex(long nowNanos) {
-        return !isPerpetual() || suspectPrice() == 0 && hasLiveIndex(nowNanos);
+        return !isPerpetual() || suspect == 0 && hasLiveIndex(nowNanos);
     }
 
     public boolean hasLiveIndex(long nowNanos) {
-        return get(INDEX_TIMEOUT) > 0 && nowNanos <= indexLiveUntilNanos();
+        return nowNanos <= liveUntilNanos;
     }
 
     long indexLiveUntilNanos() {
@@ -314,11 +389,17 @@ public final class Instrument extends Cursor {
 
     /** In millionths of a price unit. */
     public long fundingIndex() {
-        return get(FUNDING_INDEX);
+        return fundingIndex;
     }
 
     public void setFundingIndex(long index) {
         set(FUNDING_INDEX, index);
+        refresh();
+    }
+
+    /** In its quote asset. */
+    public void addFees(long amount) {
+        fees.add(amount);
     }
 
     public long openInterest() {
@@ -331,22 +412,7 @@ public final class Instrument extends Cursor {
 
     /** Is 0 if that side is empty. */
     public long bestPrice(Side side) {
-        return Sides.pick(side, get(BEST_BID), get(BEST_ASK));
-    }
-
-    /** Is {@code NONE} if that side is empty. */
-    int bestLevel(Side side) {
-        return (int) Sides.pick(side, get(Instruments.BEST_BID_LEVEL), get(Instruments.BEST_ASK_LEVEL));
-    }
-
-    void setBest(Side side, long price, int level) {
-        if (side == Side.Buy) {
-            set(BEST_BID, price);
-            set(Instruments.BEST_BID_LEVEL, level);
-        } else {
-            set(BEST_ASK, price);
-            set(Instruments.BEST_ASK_LEVEL, level);
-        }
+        return side(side).bestPrice();
     }
 
     /** Its place in the race of {@link Drift}. */

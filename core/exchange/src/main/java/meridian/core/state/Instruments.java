@@ -9,13 +9,14 @@ import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.Side;
 
 /** The table of instruments. There are few enough for each to have a cursor that stays on its row. */
 public final class Instruments extends DenseTable {
     public static final int MAX_ID = 1023;
 
     static final int WIDTH = 32;
-    static final Layout LAYOUT = new Layout("instrument", WIDTH);
+    static final Layout LAYOUT = new Layout("instrument", WIDTH).reserve(2, 3);
 
     // The listing, of which only the highest price, quantity and open interest can change.
     static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
@@ -47,32 +48,29 @@ public final class Instruments extends DenseTable {
     // The market.
     static final Column STATUS = LAYOUT.unsigned("status", Layout.ENUM_BITS);
     static final Column RULES = LAYOUT.unsigned("rules", Byte.SIZE);
-    static final Column FEED_MESSAGES = LAYOUT.number("feedMessages");
+    static final Column FEED_MESSAGES = LAYOUT.inWord(2).number("feedMessages");
     static final Column REFERENCE_PRICE = LAYOUT.unsigned("referencePrice", Layout.AMOUNT_BITS);
     static final Column INDEX_PRICE = LAYOUT.unsigned("indexPrice", Layout.AMOUNT_BITS);
     static final Column INDEX_TIME = LAYOUT.number("indexTimeNanos");
     static final Column SUSPECT_PRICE = LAYOUT.unsigned("suspectPrice", Layout.AMOUNT_BITS);
     static final Column FUNDING_INDEX = LAYOUT.number("fundingIndex");
-    static final Column OPEN_INTEREST = LAYOUT.number("openInterest");
+    static final Column OPEN_INTEREST = LAYOUT.inWord(3).number("openInterest");
     static final Column SETTLED_ACCOUNTS = LAYOUT.unsigned("settledAccounts", Layout.ID_BITS);
     static final Column WOUND_UP = LAYOUT.unsigned("woundUp", Layout.FLAG_BITS);
 
-    static final Column LOWER_EDGE = LAYOUT.derived("lowerEdge", Layout.AMOUNT_BITS);
-    static final Column UPPER_EDGE = LAYOUT.derived("upperEdge", Layout.AMOUNT_BITS);
-    static final Column BEST_BID = LAYOUT.derived("bestBid", Layout.AMOUNT_BITS);
-    static final Column BEST_ASK = LAYOUT.derived("bestAsk", Layout.AMOUNT_BITS);
-    static final Column BEST_BID_LEVEL = LAYOUT.derived("bestBidLevel", Layout.ROW_BITS);
-    static final Column BEST_ASK_LEVEL = LAYOUT.derived("bestAskLevel", Layout.ROW_BITS);
     static final Column DRIFT = LAYOUT.derived("drift", Long.SIZE);
     static final Column QUORUM_UNTIL = LAYOUT.derived("quorumUntilNanos", Long.SIZE);
     static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);
 
+    final Assets assets;
     final Pricing pricing;
 
     private final Instrument[] byId = new Instrument[MAX_ID + 1];
+    private final BookSide[] sides = new BookSide[2 * byId.length];
 
-    Instruments(Store store, Pricing pricing) {
+    Instruments(Store store, Assets assets, Pricing pricing) {
         super(store, LAYOUT);
+        this.assets = assets;
         this.pricing = pricing;
     }
 
@@ -83,10 +81,9 @@ public final class Instruments extends DenseTable {
         return instrument;
     }
 
-    /** Unchecked, but safe to work out a rung from. */
-    Instrument peek(int id) {
-        Instrument instrument = byId[id & MAX_ID];
-        return instrument == null || instrument.tickSize() == 0 ? null : instrument;
+    /** For reading ahead: null unless it is listed, and otherwise unchecked. */
+    BookSide peekSide(int id, int sells) {
+        return sides[2 * id + sells & sides.length - 1];
     }
 
     /** Returns the checked instrument that another record names. */
@@ -160,10 +157,8 @@ public final class Instruments extends DenseTable {
 
     @Override
     protected void derive(int id) {
-        Instrument instrument = new Instrument(this, id);
-        instrument.setRules(instrument.rules());
-        instrument.setReferencePrice(instrument.referencePrice());
-        instrument.setQuorumUntilNanos(Long.MAX_VALUE);
-        byId[id] = instrument;
+        byId[id] = new Instrument(this, id);
+        sides[2 * id] = byId[id].side(Side.Buy);
+        sides[2 * id + 1] = byId[id].side(Side.Sell);
     }
 }

@@ -36,6 +36,25 @@ final class Level extends Cursor {
         return (int) (word(quantityWord + 1) >>> Integer.SIZE);
     }
 
+    /** Makes an order the last, and returns the one that was, or {@code NONE}. */
+    int append(int order) {
+        int last = last();
+        int first = order & (last - 1) >> Integer.SIZE - 1;
+        addToWord(quantityWord + 1, (((long) order - last) << Integer.SIZE) + first);
+
+        return last;
+    }
+
+    /** Returns whether that leaves the whole page empty. */
+    boolean vacate() {
+        addToWord(Levels.OCCUPIED.word(), -occupiedBit());
+        return !is(Levels.OCCUPIED);
+    }
+
+    private long occupiedBit() {
+        return Levels.OCCUPIED.place(1L << Levels.place(quantityWord / WORDS));
+    }
+
     void setFirst(int order) {
         addToWord(quantityWord + 1, (long) order - first());
     }
@@ -47,14 +66,14 @@ final class Level extends Cursor {
     // For reading ahead.
 
     static long peekQuantity(Levels table, int level) {
-        return table.getLong(WORDS * level);
+        return table.peekLong(WORDS * level);
     }
 
     static int peekFirst(Levels table, int level) {
-        return (int) table.getLong(WORDS * level + 1);
+        return (int) table.peekLong(WORDS * level + 1);
     }
 
     static int peekLast(Levels table, int level) {
-        return (int) (table.getLong(WORDS * level + 1) >>> Integer.SIZE);
+        return (int) (table.peekLong(WORDS * level + 1) >>> Integer.SIZE);
     }
 }

@@ -6,7 +6,6 @@ import meridian.core.store.Column;
 import meridian.core.store.KeyedTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
-import meridian.protocol.sbe.Side;
 
 /**
  * The {@link Level}s, in pages of 14 neighbouring prices. A <i>rung</i> names a book, a side and a price, with better prices lower.
@@ -24,11 +23,12 @@ final class Levels extends KeyedTable {
     static final int PAIR_ONES = (1 << PAIR_BITS) - 1;
 
     private static final int FIRST_PAIR = 2;
+    private static final int WORDS_BEFORE_LEVELS = FIRST_PAIR * Level.WORDS;
     private static final int PRICES = (1 << PAIR_BITS) - FIRST_PAIR;
     private static final long RANK_ONES = (1L << Ladder.RANK_BITS) - 1;
 
     private static final Layout LAYOUT = Layout.chained("levels", WIDTH);
-    private static final Column OCCUPIED = LAYOUT.derived("occupied", PRICES);
+    static final Column OCCUPIED = LAYOUT.derived("occupied", PRICES);
     private static final Column PREVIOUS = LAYOUT.derived("previous", 25);
     private static final Column NEXT = LAYOUT.derived("next", 25);
 
@@ -37,12 +37,6 @@ final class Levels extends KeyedTable {
     Levels(Store store) {
         super(store, LAYOUT);
         ladder = store.add(new Ladder(store));
-    }
-
-    /** @param sells 1 or 0 */
-    static long rung(Instrument instrument, int sells, long price) {
-        long ticks = price / instrument.tickSize();
-        return ((2L * (instrument.id() + 1 - sells)) << Ladder.RANK_BITS) + (2 * sells - 1) * ticks;
     }
 
     static long pageKey(long rung) {
@@ -63,25 +57,12 @@ final class Levels extends KeyedTable {
         return (key & ~RANK_ONES) + (key & RANK_ONES) * PRICES + place(level);
     }
 
-    long price(Instrument instrument, Side side, int level) {
-        return Math.abs(rung(level) - rung(instrument, Sides.sells(side), 0)) * instrument.tickSize();
-    }
-
     /** Returns the rung's level, which may be occupied already. */
     int occupy(long rung) {
         int page = find(pageKey(rung));
         int level = level(page == NONE ? addPage(pageKey(rung)) : page, rung);
         set(page(level), OCCUPIED, get(page(level), OCCUPIED) | (1L << place(level)));
         return level;
-    }
-
-    void vacate(int level) {
-        int page = page(level);
-        long others = get(page, OCCUPIED) & ~(1L << place(level));
-        set(page, OCCUPIED, others);
-        if (others == 0) {
-            removePage(page);
-        }
     }
 
     /** The level with the next worse price on the same side of the same book, or {@link #NONE}. */
@@ -120,7 +101,7 @@ final class Levels extends KeyedTable {
         return (page << PAIR_BITS) + FIRST_PAIR + Long.numberOfTrailingZeros(places);
     }
 
-    private static int place(int level) {
+    static int place(int level) {
         return (level & PAIR_ONES) - FIRST_PAIR;
     }
 
@@ -133,10 +114,10 @@ final class Levels extends KeyedTable {
         return page;
     }
 
-    private void removePage(int page) {
-        link(getInt(check(page), PREVIOUS), getInt(page, NEXT));
+    void removePage(int page) {
+        link(getInt(checkUnlessTrusting(page), PREVIOUS), getInt(page, NEXT));
         ladder.vacate(key(page));
-        remove(page);
+        remove(page, WORDS_BEFORE_LEVELS);
     }
 
     private int enter(long key) {

@@ -2,6 +2,7 @@ package meridian.core.state;
 
 import java.util.Arrays;
 import meridian.core.store.Column;
+import meridian.core.store.Cursor;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
@@ -10,7 +11,8 @@ import meridian.protocol.StreamHistory;
 
 /** The seldom used half of each session. */
 public final class Logins extends DenseTable {
-    private static final Layout LAYOUT = new Layout("login", 16);
+    private static final int WIDTH = 16;
+    private static final Layout LAYOUT = new Layout("login", WIDTH);
     private static final Column OPENED = LAYOUT.unsigned("opened", Layout.FLAG_BITS);
     private static final Column LOGGED_IN = LAYOUT.unsigned("loggedIn", Layout.FLAG_BITS);
     private static final Column EPOCH = LAYOUT.signed("epoch", Integer.SIZE);
@@ -120,15 +122,29 @@ public final class Logins extends DenseTable {
         return get(session, REPORTS);
     }
 
-    /** For after {@link #countSinceLastReport}, which checks the row. */
-    public long nextClearingNumber(int session) {
-        return add(session, REPORTS, 1);
-    }
+    /** Numbers what one Clearing session is sent. */
+    public static final class ClearingCounts extends Cursor {
+        public ClearingCounts(Logins table) {
+            super(table, WIDTH);
+        }
 
-    /** Returns how many numbers before the next have gone to session messages since the last report, and counts the next. */
-    public long countSinceLastReport(int session, boolean nextIsReport) {
-        long count = get(checkUnlessTrusting(session), SINCE_LAST_REPORT);
-        set(session, SINCE_LAST_REPORT, nextIsReport ? 0 : count + 1);
-        return count;
+        public ClearingCounts moveTo(int session) {
+            moveTo(session, WIDTH);
+            return this;
+        }
+
+        public long nextNumber() {
+            hashIn(weighedAdd(REPORTS, 1));
+            return get(REPORTS);
+        }
+
+        /** Returns how many numbers before the next have gone to session messages since the last report, and counts the next. */
+        public long countSinceLastReport(boolean nextIsReport) {
+            long count = get(SINCE_LAST_REPORT);
+            if (count != 0 || !nextIsReport) {
+                set(SINCE_LAST_REPORT, nextIsReport ? 0 : count + 1);
+            }
+            return count;
+        }
     }
 }

@@ -99,7 +99,7 @@ public final class Order extends Cursor {
 
     /** For reading only. */
     public Order moveTo(int row) {
-        locate(row, WIDTH);
+        moveTo(row, WIDTH, 0);
         hasRow = true;
         id = key();
         orderRef = get(ORDER_REF);
@@ -175,18 +175,20 @@ public final class Order extends Cursor {
 
     /** Must follow the changes to an order that stays on the book. */
     public void save() {
-        setWord(ORDER_REF.word(), ORDER_REF.pack(orderRef) | INSTRUMENT.pack(instrument));
+        long excess = (price | open | reservedMark) >>> Layout.AMOUNT_BITS | (orderRef | joined) >>> COUNT_BITS;
+        invariant(excess == 0, "a value fits its column");
+        setWord(ORDER_REF.word(), ORDER_REF.place(orderRef) | INSTRUMENT.place(instrument));
         setWord(
                 PRICE.word(),
-                PRICE.pack(price) | SESSION.pack(session) | SELLS.pack(sells) | TIME_IN_FORCE.pack(timeInForce));
+                PRICE.place(price) | SESSION.place(session) | SELLS.place(sells) | TIME_IN_FORCE.place(timeInForce));
         setWord(
                 OPEN.word(),
-                OPEN.pack(open)
-                        | ACCOUNT.pack(account)
-                        | REDUCE_ONLY.pack(reduceOnly)
-                        | SELF_TRADE_RULE.pack(selfTradeRule));
-        setWord(RESERVED_MARK.word(), RESERVED_MARK.pack(reservedMark) | LOW_LEVEL.pack(level & LOW_LEVEL.ones()));
-        setWord(JOINED.word(), JOINED.pack(joined) | HIGH_LEVEL.pack(level >>> LOW_LEVEL_BITS));
+                OPEN.place(open)
+                        | ACCOUNT.place(account)
+                        | REDUCE_ONLY.place(reduceOnly)
+                        | SELF_TRADE_RULE.place(selfTradeRule));
+        setWord(RESERVED_MARK.word(), RESERVED_MARK.place(reservedMark) | LOW_LEVEL.place(level & LOW_LEVEL.ones()));
+        setWord(JOINED.word(), JOINED.place(joined) | HIGH_LEVEL.place(level >>> LOW_LEVEL_BITS));
         if ((display | filled) != 0) {
             saveSecondLine();
         }
@@ -254,6 +256,14 @@ public final class Order extends Cursor {
 
     public Side side() {
         return Sides.of(sells);
+    }
+
+    int sells() {
+        return sells;
+    }
+
+    public int sideCode() {
+        return Sides.code(sells);
     }
 
     public TimeInForce timeInForce() {
@@ -357,8 +367,7 @@ public final class Order extends Cursor {
     /** It is the last at that level now. Its neighbour and the level are the caller's to tell. */
     void joinLevel(int level, int ahead) {
         this.level = level;
-        set(QUEUE.previous(), ahead);
-        set(QUEUE.next(), NONE);
+        setWord(QUEUE.next().word(), QUEUE.previous().place(ahead) | USES_SECOND_LINE.place(get(USES_SECOND_LINE)));
         save();
     }
 

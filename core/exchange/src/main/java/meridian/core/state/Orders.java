@@ -66,7 +66,7 @@ public final class Orders extends PooledTable {
         }
         set(row, Order.USES_SECOND_LINE, is(row, Order.DISPLAY) || is(row, Order.FILLED));
         restored.restore(row);
-        state.books.enqueue(restored.instrument(), restored.order);
+        state.books.enqueue(restored.side(), restored.order);
     }
 
     /** A snapshot has each book's orders together and in priority, but {@link OpenOrders} needs them oldest first. */

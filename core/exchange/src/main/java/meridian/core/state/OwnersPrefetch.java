@@ -10,7 +10,7 @@ final class OwnersPrefetch {
     private final Numbers sessions;
     private final Numbers accounts;
     private final long[] keys;
-    private final long[] blocks;
+
     private final Numbers buckets;
 
     OwnersPrefetch(State state, int capacity) {
@@ -19,7 +19,7 @@ final class OwnersPrefetch {
         sessions = new Numbers(capacity);
         accounts = new Numbers(capacity);
         keys = new long[capacity];
-        blocks = new long[capacity];
+
         buckets = new Numbers(capacity);
     }
 
@@ -39,17 +39,38 @@ final class OwnersPrefetch {
         return sessions.size - 1;
     }
 
+    /** As {@link #expect}, when the account is known. Then it must be known for all, and {@link #findAccounts} is left out. */
+    void expect(int session, int account, long orderRef) {
+        accounts.values[expect(session, orderRef)] = account;
+    }
+
     void run() {
-        int count = sessions.size;
+        fetchSessions();
+        findAccounts();
+        fetchAccounts();
+        fetchBuckets();
+    }
+
+    void fetchSessions() {
         state.sessions.touch(sessions, 0);
-        for (int place = 0; place < count; place++) {
+    }
+
+    private void findAccounts() {
+        for (int place = 0; place < sessions.size; place++) {
             accounts.values[place] = (int) state.sessions.peek(sessions.values[place], Session.ACCOUNT);
         }
-        accounts.size = buckets.size = count;
+    }
+
+    void fetchAccounts() {
+        accounts.size = sessions.size;
         state.accounts.touch(accounts, 0);
-        for (int place = 0; place < count; place++) {
-            blocks[place] = Account.peekIndexBlock(state.accounts, accounts.values[place]);
-            buckets.values[place] = Buckets.home(blocks[place], keys[place]);
+    }
+
+    void fetchBuckets() {
+        buckets.size = sessions.size;
+        for (int place = 0; place < buckets.size; place++) {
+            buckets.values[place] =
+                    Buckets.home(Account.peekIndexBlock(state.accounts, accounts.values[place]), keys[place]);
         }
         index.buckets.touchWords(buckets, 1, 0);
     }
@@ -67,7 +88,7 @@ final class OwnersPrefetch {
     }
 
     int order(int place) {
-        return index.buckets.peek(blocks[place], keys[place]);
+        return index.buckets.peek(buckets.values[place], keys[place]);
     }
 
     void clear() {

@@ -1,10 +1,10 @@
 package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
+import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Column;
 import meridian.core.store.Layout;
-import meridian.protocol.sbe.Side;
 
 /** An account's stake in a perpetual. Between records it exists while there is a position or an open order. */
 public final class Position extends AccountCursor {
@@ -26,13 +26,15 @@ public final class Position extends AccountCursor {
         return this;
     }
 
-    void find(Account account, int instrument) {
-        moveTo(table.find(account.holdingsBlock(), instrument), account.id(), instrument, WIDTH);
+    void find(Account account, BookSide side) {
+        moveTo(table.findByKey(account.holdingsBlock(), side.holdingKey), account.id(), side.instrument.id(), WIDTH);
     }
 
     /** Follows {@link #find} with the same IDs. */
-    void addIfAbsent(Account account, int instrument) {
-        addIfAbsent(account, instrument, WIDTH);
+    void addIfAbsent(Account account, BookSide side) {
+        if (row() == NONE) {
+            add(account, side.holdingKey, side.instrument.id(), WIDTH);
+        }
     }
 
     public void moveTo(int row) {
@@ -65,26 +67,27 @@ public final class Position extends AccountCursor {
     }
 
     /** The position and the open orders on one side, which no fill or cancel can raise. */
-    public long exposure(Side side) {
-        return open(side) + Math.max(0, Sides.signed(side, size()));
+    public long exposure(BookSide side) {
+        return open(side) + Math.max(0, side.signed(size()));
     }
 
     public long exposure() {
-        return Math.max(exposure(Side.Buy), exposure(Side.Sell));
+        long size = size();
+        return Math.max(buys() + Math.max(0, size), sells() - Math.min(0, size));
     }
 
-    public long open(Side side) {
-        return word(BUYS.word() + Sides.sells(side));
+    public long open(BookSide side) {
+        return word(BUYS.word() + side.sells());
     }
 
     /** The part of that which is reduce-only. */
-    public long reducing(Side side) {
-        return Math.max(0, Sides.signed(side, reduceOnly()));
+    public long reducing(BookSide side) {
+        return Math.max(0, side.signed(reduceOnly()));
     }
 
     /** How much an order on this side could close. */
-    public long opposite(Side side) {
-        return Math.max(0, -Sides.signed(side, size()));
+    public long opposite(BookSide side) {
+        return Math.max(0, -side.signed(size()));
     }
 
     public long fundingOwed(Instrument perpetual) {
@@ -96,26 +99,26 @@ public final class Position extends AccountCursor {
         return perpetual.down(perpetual.referencePrice(), size()) - cost() - fundingOwed(perpetual);
     }
 
-    public void addOpen(Side side, long change, boolean reduceOnly) {
-        addToWord(BUYS.word() + Sides.sells(side), change);
-        hashIn(change * Sides.pick(side, BUYS.weight(), SELLS.weight()));
+    public void addOpen(BookSide side, long change, boolean reduceOnly) {
+        addToWord(BUYS.word() + side.sells(), change);
+        hashIn(change * (BUYS.weight() + side.sells() * (SELLS.weight() - BUYS.weight())));
         invariant(open(side) >= 0, "no more is closed than was open");
         if (reduceOnly) {
-            add(REDUCE_ONLY, Sides.signed(side, change));
+            add(REDUCE_ONLY, side.signed(change));
         }
     }
 
-    public void move(long size, long cost, long paidFundingIndex) {
-        set(SIZE, size);
-        set(COST, cost);
-        set(PAID, Math.abs(Long.signum(size)) * paidFundingIndex);
+    /** It has paid its funding up to this index. */
+    public void move(long moreSize, long moreCost, long fundingIndex) {
+        long paid = fundingIndex & Arithmetic.maskUnlessZero(size() + moreSize);
+        hashIn(weighedAdd(SIZE, moreSize) + weighedAdd(COST, moreCost) + weighedAdd(PAID, paid - paidFundingIndex()));
     }
 
     /** Another of the account's orders, ending in the same record, may have removed it already. */
-    void removeIfFlat(Account account) {
+    void removeIfFlat(Account account, BookSide side) {
         if ((size() | buys() | sells()) == 0 && exists()) {
             invariant((cost() | paidFundingIndex() | reduceOnly()) == 0, "a flat position leaves nothing behind");
-            remove(account, WIDTH);
+            remove(account, side.holdingKey, WIDTH);
         }
     }
 }

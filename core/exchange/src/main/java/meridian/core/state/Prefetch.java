@@ -121,14 +121,14 @@ public final class Prefetch {
     }
 
     /** For a walk down one side of a book that no request announces. It fetches no more than so many orders. */
-    public void beforeSweep(Instrument instrument, Side restingSide, long limit, long quantity, int most) {
-        sweeps.expect(instrument, restingSide, limit, quantity);
+    public void beforeSweep(BookSide resting, long limit, long quantity, int most) {
+        sweeps.expect(resting, limit, quantity);
         fetchAroundChanged(most);
     }
 
     /** The same for a walk that only reads the orders. */
-    public void beforeWalk(Instrument instrument, Side restingSide, long limit, int most) {
-        sweeps.expect(instrument, restingSide, limit, Long.MAX_VALUE);
+    public void beforeWalk(BookSide resting, long limit, int most) {
+        sweeps.expect(resting, limit, Long.MAX_VALUE);
         sweeps.run(changed, Math.min(most, capacity));
         changed.clear();
     }
@@ -143,12 +143,11 @@ public final class Prefetch {
     private void listPlaced() {
         for (int index = 0; index < placing.size; index++) {
             int place = placing.values[index];
-            Instrument instrument = instruments.peek(books.values[index]);
-            if (instrument != null) {
-                int trades = listArrival(instrument, sells[place], prices[place], quantities[place]);
-                holdings.expect(owners.account(place), instrument, sells[place], trades);
+            BookSide side = instruments.peekSide(books.values[index], sells[place]);
+            if (side != null) {
+                holdings.expect(owners.account(place), side, listArrival(side, prices[place], quantities[place]));
                 if (Account.peekHasRings(accounts, owners.account(place))) {
-                    rings.expectRing(owners.session(place), instrument.id());
+                    rings.expectRing(owners.session(place), side.instrument.id());
                 }
             }
         }
@@ -162,38 +161,42 @@ public final class Prefetch {
         for (int next = 0; next < neighbours.size; next++) {
             int order = changed.values[neighbours.values[next]];
             long price = prices[changing.values[neighbours.values[next]]];
-            Instrument instrument = instruments.peek((int) orders.peek(order, Order.INSTRUMENT));
-            if (instrument != null) {
-                listArrival(instrument, (int) orders.peek(order, Order.SELLS), price, orders.peek(order, Order.OPEN));
+            BookSide side = sideOf(order);
+            if (side != null) {
+                listArrival(side, price, orders.peek(order, Order.OPEN));
             }
         }
     }
 
+    private BookSide sideOf(int order) {
+        return instruments.peekSide((int) orders.peek(order, Order.INSTRUMENT), (int) orders.peek(order, Order.SELLS));
+    }
+
     /** Returns 1 if it will trade, and 0 if it will rest. */
-    private int listArrival(Instrument instrument, int sells, long price, long quantity) {
-        Side facing = Sides.of(1 - sells);
-        long best = instrument.bestPrice(facing);
-        if (best != 0 && (price == 0 || (price - best) * (1 - 2 * sells) >= 0)) {
-            sweeps.expect(instrument, facing, price, quantity);
+    private int listArrival(BookSide side, long price, long quantity) {
+        if (side.crosses(price) || price == 0 && side.opposite().bestPrice() != 0) {
+            sweeps.expect(side.opposite(), price, quantity);
             return 1;
         }
-        resting.expect(Levels.rung(instrument, sells, price));
+        resting.expect(side.rung(price));
         return 0;
     }
 
+    /** Steps that do not depend on each other stand together, so that their waits overlap. */
     private void fetchAroundChanged(int most) {
         int joinedRings = rings.size();
-
         sweeps.run(changed, Math.min(most, capacity));
         listAroundChanged();
+        owners.fetchAccounts();
+        owners.fetchSessions();
         orders.touch(neighbours, 0);
         orders.touch(secondLines, 1);
         levels.touch(pages, 0);
         levels.touchWords(touchedLevels, Level.WORDS, 0);
-        owners.run();
-
+        owners.fetchBuckets();
+        holdings.fetchBuckets();
         touchRings(joinedRings);
-        holdings.run();
+        holdings.fetchRows();
         orders.touchFree(resting.size() * 5 / 4 - changed.size);
         resting.run();
         changed.clear();
@@ -207,24 +210,21 @@ public final class Prefetch {
         touchedLevels.clear();
         for (int index = 0; index < changed.size; index++) {
             int order = changed.values[index];
+            int account = (int) orders.peek(order, Order.ACCOUNT);
+            int unnamed = index < changing.size ? 0 : 1;
+            BookSide side = sideOf(order);
+            if (side != null) {
+                holdings.expect(account, side, unnamed);
+            }
+            if (unnamed == 1) {
+                owners.expect((int) orders.peek(order, Order.SESSION), account, orders.peek(order, Order.ORDER_REF));
+            }
             int level = Order.peekLevel(orders, order);
             touchedLevels.add(level);
             pages.add(Levels.page(level));
             neighbours.add((int) orders.peek(order, Order.QUEUE.previous()));
             neighbours.add((int) orders.peek(order, Order.QUEUE.next()));
             secondLines.addIf((int) orders.peek(order, Order.USES_SECOND_LINE), order);
-            int unnamed = index < changing.size ? 0 : 1;
-            if (unnamed == 1) {
-                owners.expect((int) orders.peek(order, Order.SESSION), orders.peek(order, Order.ORDER_REF));
-            }
-            Instrument instrument = instruments.peek((int) orders.peek(order, Order.INSTRUMENT));
-            if (instrument != null) {
-                holdings.expect(
-                        (int) orders.peek(order, Order.ACCOUNT),
-                        instrument,
-                        (int) orders.peek(order, Order.SELLS),
-                        unnamed);
-            }
         }
     }
 

@@ -8,6 +8,7 @@ import meridian.protocol.sbe.SessionKind;
 /** What a request needs of its session. The rest is in {@link Logins}, which keeps this row to a cache line. */
 public final class Session extends Cursor {
     private static final int WIDTH = 8;
+    private static final int TRADER = SessionKind.Trader.value();
     static final Layout LAYOUT = new Layout("session", WIDTH);
     private static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
     static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
@@ -59,6 +60,10 @@ public final class Session extends Cursor {
 
     public SessionKind kind() {
         return SessionKind.get((short) get(KIND));
+    }
+
+    public boolean isTrader() {
+        return get(KIND) == TRADER;
     }
 
     public int account() {
@@ -148,7 +153,7 @@ public final class Session extends Cursor {
     }
 
     void countOpenOrders(int change) {
-        add(OPEN_ORDERS, change);
+        count(OPEN_ORDERS, change);
     }
 
     /** A session without a rate limit pays only for its meetings, and may be so far ahead. */
@@ -175,7 +180,7 @@ public final class Session extends Cursor {
     }
 
     public void countRequest() {
-        add(REQUESTS, 1);
+        hashIn(weighedAdd(REQUESTS, 1));
     }
 
     public long lastResponseNumber() {
@@ -183,6 +188,7 @@ public final class Session extends Cursor {
     }
 
     public long nextResponseNumber() {
-        return add(RESPONSES, 1);
+        hashIn(weighedAdd(RESPONSES, 1));
+        return get(RESPONSES);
     }
 }

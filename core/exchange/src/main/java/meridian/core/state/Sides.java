@@ -6,6 +6,9 @@ import meridian.protocol.sbe.Side;
 public final class Sides {
     private static final Side[] BY_SELLS = {Side.Buy, Side.Sell};
 
+    private static final int BUY_CODE = Side.Buy.value();
+    private static final int SELL_CODE = Side.Sell.value();
+
     private Sides() {}
 
     static Side of(int sells) {
@@ -37,5 +40,10 @@ public final class Sides {
     /** Whether an order on this side with this limit would trade at the price. */
     public static boolean reaches(Side side, long limit, long price) {
         return signed(side, limit - price) >= 0;
+    }
+
+    /** The side as the wire has it. */
+    public static int code(int sells) {
+        return BUY_CODE + sells * (SELL_CODE - BUY_CODE);
     }
 }

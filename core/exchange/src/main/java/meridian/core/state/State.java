@@ -19,7 +19,7 @@ public final class State {
     public final Transfers transfers = store.add(new Transfers(store));
     public final SimilarTransfers similarTransfers = store.add(new SimilarTransfers(store));
     public final Pricing pricing = store.add(new Pricing(store));
-    public final Instruments instruments = store.add(new Instruments(store, pricing));
+    public final Instruments instruments = store.add(new Instruments(store, assets, pricing));
     public final FeedPrices feedPrices = store.add(new FeedPrices(store, instruments));
     public final RiskWatch riskWatch = store.add(new RiskWatch(store, venue));
     public final Drift drift = new Drift(venue, instruments);

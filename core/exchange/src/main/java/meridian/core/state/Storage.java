@@ -11,6 +11,7 @@ public final class Storage extends DenseTable {
     public static final int DEFAULT_RETENTION_SECONDS = 4 * 24 * 60 * 60;
 
     private static final int ROW = 1;
+    private static final int AMPLE = DiskLevel.Ample.value();
 
     private static final Layout LAYOUT = new Layout("storage", 4);
     private static final Column OUTAGES = LAYOUT.number("outageNanos");
@@ -39,6 +40,10 @@ public final class Storage extends DenseTable {
 
     public void setRetentionSeconds(int seconds) {
         set(check(ROW), RETENTION, seconds);
+    }
+
+    public boolean disksAreAmple() {
+        return get(checkUnlessTrusting(ROW), DISK_LEVEL) == AMPLE;
     }
 
     public DiskLevel diskLevel() {

@@ -1,7 +1,6 @@
 package meridian.core.state;
 
 import meridian.core.store.Numbers;
-import meridian.protocol.sbe.Side;
 
 /**
  * The part of a {@link Prefetch} that finds the resting orders which takers will meet. All the takers on one side of one
@@ -43,21 +42,21 @@ final class SweepPrefetch {
     }
 
     /** @param limit 0 for none */
-    void expect(Instrument instrument, Side resting, long limit, long quantity) {
-        int best = instrument.bestLevel(resting);
-        int side = 2 * instrument.id() + Sides.sells(resting);
+    void expect(BookSide resting, long limit, long quantity) {
+        Instrument instrument = resting.instrument;
+        int best = resting.bestLevel();
+        int side = 2 * instrument.id() + resting.sells();
         int sweep = sweepOfSide[side];
         if (sweep >= sweeps.size || sweeps.values[sweep] != best) {
             sweep = sweeps.size;
             sweepOfSide[side] = (short) sweep;
             sweeps.add(best);
-            long lapsing = instrument.referencePrice() + Sides.signed(resting, instrument.lapseDistance());
-            liveRungs[sweep] = instrument.perpetualBit() * Levels.rung(instrument, Sides.sells(resting), lapsing);
+            liveRungs[sweep] = instrument.perpetualBit()
+                    * resting.rung(instrument.referencePrice() + resting.signed(instrument.lapseDistance()));
             lastRungs[sweep] = 0;
             wanted[sweep] = 0;
         }
-        long lastRung = limit == 0 ? Long.MAX_VALUE : Levels.rung(instrument, Sides.sells(resting), limit);
-        lastRungs[sweep] = Math.max(lastRungs[sweep], lastRung);
+        lastRungs[sweep] = Math.max(lastRungs[sweep], limit == 0 ? Long.MAX_VALUE : resting.rung(limit));
         wanted[sweep] += quantity;
     }
 

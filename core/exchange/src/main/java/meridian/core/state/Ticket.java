@@ -10,17 +10,21 @@ import meridian.protocol.sbe.Side;
  */
 public final class Ticket {
     public final Order order;
+
     /** The session that hears of the order. */
     public final Session session;
 
     public final Account account;
+
     /** Only for a perpetual. */
     public final Position position;
+
     /** The balance that it holds some of. */
     public final Balance held;
 
     private final State state;
     private Instrument instrument;
+    private BookSide side;
 
     public Ticket(State state) {
         this.state = state;
@@ -35,16 +39,20 @@ public final class Ticket {
         return instrument;
     }
 
+    public BookSide side() {
+        return side;
+    }
+
     /** Picks up any open order. */
     public void pickUp(int row) {
         order.pickUp(row);
-        pickUpOwner(state.instruments.listed(order.instrument()));
+        pickUpOwner(sideOfOrder());
     }
 
-    /** Picks up an open order on a book that has been checked. */
-    public void pickUp(Instrument instrument, int row) {
-        order.pickUp(row);
-        pickUpOwner(instrument);
+    /** Picks up the order with the highest priority on a side that has one, and whose instrument has been checked. */
+    public void pickUpFirst(BookSide resting) {
+        order.pickUp(state.books.first(resting));
+        pickUpOwner(resting);
     }
 
     /** With the session and account in hand, picks up the order that the session calls so, if it is open. */
@@ -52,37 +60,45 @@ public final class Ticket {
         if (!state.openOrders.find(account, session.id(), orderRef, order)) {
             return false;
         }
-        prepare(state.instruments.listed(order.instrument()), order.side());
+        prepare(sideOfOrder());
         return true;
     }
 
     /** With the account in hand, finds an order's holding, which reads as 0 if there is none yet. */
-    public void prepare(Instrument instrument, Side side) {
-        this.instrument = instrument;
+    public void prepare(BookSide side) {
+        this.side = side;
+        this.instrument = side.instrument;
         if (instrument.isPerpetual()) {
-            position.find(account, instrument.id());
+            position.find(account, side);
+            held.findMargin(account.id());
+        } else {
+            held.findHeld(account, side);
         }
-        held.find(account.id(), instrument.heldAsset(side));
-        state.balances.noteChange(account.id(), instrument.isPerpetual() ? instrument.id() : 0);
+        state.balances.noteChange(account.id(), instrument.id() * instrument.perpetualBit());
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
-    public void create(Side side, long price) {
-        addHolding(side);
-        order.create(state.venue.sequence(), account.id(), instrument.id(), side, price);
+    public void create(long price) {
+        addHolding();
+        order.create(state.venue.sequence(), account.id(), instrument.id(), side.side(), price);
     }
 
     /** Makes an order of the venue's own for an account, which reserves nothing. The account's main session hears of it. */
     public void impose(int accountId, Instrument perpetual, Side side, long price, long quantity) {
         session.moveTo(state.listeners.mainSession(account.moveTo(accountId)));
-        prepare(perpetual, side);
-        create(side, price);
+        prepare(perpetual.side(side));
+        create(price);
         order.setOpen(quantity);
     }
 
-    /** Returns the account's new balance. */
-    public long credit(int asset, long amount) {
-        return held.id() == asset ? state.balances.credit(held, amount) : state.balances.credit(account, asset, amount);
+    /** Credits the asset that the order holds some of, and returns the new balance. */
+    public long creditHeld(long amount) {
+        return state.balances.credit(held, amount);
+    }
+
+    /** Credits the asset that a spot order is exchanged for, and returns the new balance. */
+    public long creditReceived(long amount) {
+        return state.balances.creditHeld(account, side.opposite(), amount);
     }
 
     /** Removes an order that has nothing open, and its position if that leaves it flat. */
@@ -92,7 +108,7 @@ public final class Ticket {
             order.remove();
         }
         if (instrument.isPerpetual()) {
-            position.removeIfFlat(account);
+            position.removeIfFlat(account, side);
         } else {
             held.removeIfEmpty(account);
         }
@@ -102,20 +118,24 @@ public final class Ticket {
     void restore(int row) {
         order.pickUp(row);
         invariant(account.find(order.account()), "an order has an account");
-        prepare(state.instruments.listed(order.instrument()), order.side());
-        addHolding(order.side());
+        prepare(sideOfOrder());
+        addHolding();
     }
 
-    private void addHolding(Side side) {
-        held.addIfAbsent(account, instrument.heldAsset(side));
+    private BookSide sideOfOrder() {
+        return state.instruments.listed(order.instrument()).side(order.sells());
+    }
+
+    private void addHolding() {
+        held.addIfAbsent(account, side.heldAsset());
         if (instrument.isPerpetual()) {
-            position.addIfAbsent(account, instrument.id());
+            position.addIfAbsent(account, side);
         }
     }
 
-    private void pickUpOwner(Instrument instrument) {
+    private void pickUpOwner(BookSide side) {
         session.moveTo(order.session());
         account.moveTo(order.account());
-        prepare(instrument, order.side());
+        prepare(side);
     }
 }

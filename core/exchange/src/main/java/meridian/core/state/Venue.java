@@ -76,8 +76,7 @@ public final class Venue extends Cursor {
     }
 
     public void finishRecord() {
-        set(SEQUENCE, sequence);
-        set(TIME, nowNanos);
+        hashIn(weighedAdd(SEQUENCE, sequence - lastSequence()) + weighedAdd(TIME, nowNanos - lastTimeNanos()));
     }
 
     public Venue checked() {

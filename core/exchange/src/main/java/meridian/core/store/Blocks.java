@@ -1,5 +1,6 @@
 package meridian.core.store;
 
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
@@ -9,8 +10,9 @@ import org.agrona.collections.IntArrayList;
  *
  * <p>Memory that one length no longer needs must serve the others, or traders could fill the heap with each length in turn. So
  * short blocks are kept packed in slabs of their own length, by moving the last into any gap, and a slab with no block is released.
+ * The words of a block must add up to 0, so that moving or clearing it changes no slab's sum.
  */
-public class Blocks extends SummedSlabs {
+public abstract class Blocks extends SummedSlabs {
     /** One cache line. */
     public static final int SMALLEST_BITS = 3;
     /** No block has moved. */
@@ -26,7 +28,7 @@ public class Blocks extends SummedSlabs {
     /** The first slab stays empty, which makes no block read as an empty one. */
     private int usedWords = WORDS;
 
-    public Blocks(Store store) {
+    Blocks(Store store) {
         super(store);
     }
 
@@ -82,9 +84,12 @@ public class Blocks extends SummedSlabs {
         long last = last(bits);
         int moved = owners[bits].removeAt(owners[bits].size() - 1);
         if (last != block) {
-            for (int word = 0; word < 1 << bits; word++) {
-                setLong(start(block) + word, getLong(start(last) + word));
-            }
+            System.arraycopy(
+                    slabOrNew(start(last) >>> BITS),
+                    place(start(last)),
+                    slabOrNew(start(block) >>> BITS),
+                    place(start(block)),
+                    1 << bits);
             int number = slabPlaces.getInt(start(block) / WORDS) << BITS - bits | start(block) % WORDS >> bits;
             owners[bits].setInt(number, moved);
         }
@@ -111,9 +116,13 @@ public class Blocks extends SummedSlabs {
     }
 
     private void clear(long block) {
-        for (int index = start(block); index < end(block); index++) {
-            setLong(index, 0);
+        for (int index = start(block); index < end(block); index += WORDS) {
+            Arrays.fill(slabOrNew(index >>> BITS), place(index), place(index) + Math.min(WORDS, 1 << bits(block)), 0);
         }
+    }
+
+    private static int place(int index) {
+        return PADDING_WORDS + index % WORDS;
     }
 
     private static IntArrayList[] lists() {

@@ -44,6 +44,10 @@ public final class Buckets extends Blocks {
         return (hash & (-1L << HASH_SHIFT)) | ((long) kind << KIND_SHIFT);
     }
 
+    public static int kind(long key) {
+        return (int) (key >>> KIND_SHIFT) & 1;
+    }
+
     /** Makes an ID part of a hash, so that different IDs have different keys. */
     public static long withId(long hash, int id) {
         return (hash & (-1L << (HASH_SHIFT + Layout.SHORT_ID_BITS))) | ((long) id << HASH_SHIFT);
@@ -51,6 +55,15 @@ public final class Buckets extends Blocks {
 
     public static long entry(long key, int id, int row) {
         return key | ((long) id << ID_SHIFT) | row;
+    }
+
+    /** The row of the first entry with this key, or {@code NONE}. */
+    public int find(long block, long key) {
+        int bucket = home(block, key);
+        long[] slab = anySlab(bucket >>> BITS);
+        long found = matches(Words.load(slab, offset(bucket), 0), key);
+        long entry = Words.load(slab, offset(bucket), word(found) & SUM);
+        return found != 0 && (entry ^ key) >>> KIND_SHIFT == 0 ? row(entry) : find(block, key, 0);
     }
 
     /** The row of the entry with this key that comes after so many others with it, or {@code NONE}. */
@@ -79,20 +92,16 @@ public final class Buckets extends Blocks {
         return NONE;
     }
 
-    /** For reading ahead: a guess at {@link #find}, without a branch. */
-    public int peek(long block, long key) {
-        int bucket = home(block, key);
-        long[] slab = slabOrNull(bucket >>> BITS);
-        if (slab == null) {
-            return NONE;
-        }
+    /** For reading ahead: a guess at {@link #find}, without a branch, from the key's {@link #home}. */
+    public int peek(int bucket, long key) {
+        long[] slab = anySlab(bucket >>> BITS);
         long found = matches(Words.load(slab, offset(bucket), 0), key);
         return row(Words.load(slab, offset(bucket), word(found) & SUM) & (-found >> (Long.SIZE - 1)));
     }
 
     /** The index of the word at which a search begins. */
     public static int home(long block, long key) {
-        return start(block) + ((int) (key >>> -bits(block)) & ((1 << bits(block)) - 1) & -Words.PER_LINE);
+        return start(block) + ((int) (key >>> 1 >>> ~bits(block)) & -Words.PER_LINE);
     }
 
     public void add(long block, long entry) {
@@ -203,8 +212,10 @@ public final class Buckets extends Blocks {
 
     /** Puts an entry into (1), or takes it out of (-1), the slot of the lowest marked byte. */
     private static void change(long[] slab, long start, long marks, long entry, int sign) {
-        addToWord(slab, start, 0, sign * tag(entry) * (Long.lowestOneBit(marks) >>> (Byte.SIZE - 1)));
-        addToWord(slab, start, word(marks), sign * entry);
+        long moreTags = sign * tag(entry) * (Long.lowestOneBit(marks) >>> (Byte.SIZE - 1));
+        Words.store(slab, start, 0, Words.load(slab, start, 0) + moreTags);
+        Words.store(slab, start, SUM, Words.load(slab, start, SUM) - moreTags - sign * entry);
+        Words.store(slab, start, word(marks), Words.load(slab, start, word(marks)) + sign * entry);
     }
 
     private static void addToWord(long[] slab, long start, int word, long change) {

@@ -73,8 +73,9 @@ public final class Chains {
     /** Replaces each hash with the head of its chain, which is mostly its row. */
     public void findHeads(Numbers hashes) {
         for (int index = 0; index < hashes.size; index++) {
-            hashes.values[index] = first(hashes.values[index]);
+            hashes.values[index] = bucket(hashes.values[index]);
         }
+        heads.replaceWithInts(hashes);
     }
 
     private void push(int row, int hash) {

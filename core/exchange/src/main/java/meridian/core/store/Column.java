@@ -21,6 +21,11 @@ public record Column(
         return (value & ones) << shift;
     }
 
+    /** The same for a value that is known to fit, and is not negative. */
+    public long place(long value) {
+        return value << shift;
+    }
+
     /** As {@link #read}, for a column that may have a minuend. */
     long value(long[] slab, long start) {
         return minuend == null ? read(slab, start) : minuend.read(slab, start) - read(slab, start);

@@ -3,7 +3,6 @@ package meridian.core.store;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.Objects;
-import org.agrona.BitUtil;
 
 /**
  * Stands on one row of a table at a time. It finds the row and checks its seal once, when it moves there, so that a field
@@ -39,30 +38,23 @@ public abstract class Cursor {
         return key() != 0;
     }
 
-    /** @param width the table's, as a constant that folds into the check */
+    /** @param width the table's, as a constant that folds into the code */
     protected final void moveTo(int row, int width) {
-        locate(row, width);
-        check(width);
+        moveTo(row, width, width);
     }
 
-    /** Checks only that the table has the row. */
-    protected final void locate(int row, int width) {
-        long[] slab = table.slabOrNull(row, width);
-        if (slab == null) {
-            throw table.damaged(row);
-        }
-        this.slab = slab;
+    /** Checks the seal against the first words of the row, and so takes the others to be 0. With none, it checks nothing. */
+    protected final void moveTo(int row, int width, int checkedWords) {
+        table.beforeUse(row, checkedWords);
+        this.slab = table.slab(row, width);
         this.start = Rows.start(row, width);
         this.row = row;
-        table.beforeChange(slab, start, row);
-        keyFactor = Table.keyFactor(Words.load(slab, start, Words.KEY));
+        keyFactor = Table.keyFactor(key());
     }
 
-    /** Checks the seal against the first words of the row, and so takes the others to be 0. */
+    /** Follows a move that checked nothing. */
     protected final void check(int words) {
-        if (!store.trusting && !Words.isSealed(slab(), start, row, words)) {
-            throw table.damaged(row);
-        }
+        table.beforeUse(row, words);
     }
 
     /** Checks the row again, for a cursor that has stood on it since an earlier record. */
@@ -74,7 +66,7 @@ public abstract class Cursor {
 
     /** Moves to a row of the pool that was free, and gives it this key. */
     protected final void moveToNew(PooledTable pool, long key, int width) {
-        locate(pool.takeFree(), width);
+        moveTo(pool.takeFree(), width, 0);
         if (key() != 0) {
             throw table.damaged(row);
         }
@@ -88,13 +80,9 @@ public abstract class Cursor {
         pool.release(slab(), start, row, words);
     }
 
-    /** Starts bringing the row into the cache, and returns nothing of use. */
-    protected final long touch(int width) {
-        long sum = 0;
-        for (int word = 0; word < width; word += BitUtil.CACHE_LINE_LENGTH / Long.BYTES) {
-            sum += Words.load(slab(), start, word);
-        }
-        return sum;
+    /** Starts bringing the row's first line into the cache, and returns nothing of use. */
+    protected final long touch() {
+        return word(Words.SEAL);
     }
 
     /** Is 0 for an unused row. */
@@ -138,6 +126,19 @@ public abstract class Cursor {
 
     protected final void hashIn(long weight) {
         store.hash += weight * keyFactor;
+    }
+
+    /**
+     * For a change to several columns, whose weights the caller adds up and gives to {@link #hashIn}. The column must fill its word.
+     */
+    protected final long weighedAdd(Column column, long change) {
+        addToWord(column.word(), change);
+        return change * column.weight();
+    }
+
+    /** For a derived column that is known to hold the result. */
+    protected final void count(Column column, long change) {
+        addToWord(column.word(), change << column.shift());
     }
 
     /** Returns the new value. A total that outgrows 64 bits stops the core, rather than turn into a wrong one. */

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.agrona.BufferUtil;
-import org.agrona.UnsafeApi;
 
 /**
  * A table's rows as they were at one moment, for another thread to read while the core goes on. A small table is copied at once.
@@ -17,9 +16,9 @@ import org.agrona.UnsafeApi;
  * The copy lies outside the heap, where it would stay as old garbage, and must be closed.
  */
 public final class FrozenTable implements Records, AutoCloseable {
-    private static final long START = UnsafeApi.arrayBaseOffset(long[].class);
+    private static final long START = -Slabs.PADDING_WORDS * Long.BYTES;
 
-    /** It must cover the venue and the instruments, whose cursors write without moving. */
+    /** It must cover the venue, the assets and the instruments, whose cursors write without moving. */
     private static final int MOST_SLABS_AT_ONCE = 8;
 
     private final String name;

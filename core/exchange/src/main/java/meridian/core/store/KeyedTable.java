@@ -27,7 +27,7 @@ public abstract class KeyedTable extends PooledTable {
     public final int peekRow(long key) {
         int row = chains.first(Chains.hash(key));
         for (int step = 0; step < TRUSTED_STEPS && row != NONE && peekKey(row, width) != key; step++) {
-            row = (int) getLong(row * width + Chains.LINK);
+            row = (int) peekLong(row * width + Chains.LINK);
         }
         return row;
     }
@@ -45,8 +45,13 @@ public abstract class KeyedTable extends PooledTable {
     }
 
     protected final void remove(int row) {
+        remove(row, width);
+    }
+
+    /** @param words so many at its start may be other than 0 */
+    protected final void remove(int row, int words) {
         chains.remove(row);
-        recycle(row);
+        release(slabToChange(row, width), start(row, width), row, words);
     }
 
     @Override

@@ -4,6 +4,8 @@ import static meridian.core.store.Invariant.invariant;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,7 @@ public final class Layout {
     private final int width;
     private final List<Column> logical = new ArrayList<>();
     private final int[] usedBits;
+    private final BitSet reserved = new BitSet();
     private int firstWord = Words.FIRST_FIELD;
 
     public Layout(String name, int width) {
@@ -60,9 +63,16 @@ public final class Layout {
         return logical(column, Long.bitCount(minuend.ones()), false, minuend);
     }
 
+    /** Keeps these words for columns that are put {@link #inWord in} them. */
+    public Layout reserve(int... words) {
+        Arrays.stream(words).forEach(reserved::set);
+        return this;
+    }
+
     /** Puts the next column in this word, and not in the first that has room. */
     public Layout inWord(int word) {
         firstWord = word;
+        reserved.clear(word);
         return this;
     }
 
@@ -86,7 +96,7 @@ public final class Layout {
     private Column place(String column, int bits, boolean signed, long weight, Column minuend) {
         int word = firstWord;
         firstWord = Words.FIRST_FIELD;
-        while (usedBits[word] + bits > Long.SIZE) {
+        while (usedBits[word] + bits > Long.SIZE || reserved.get(word)) {
             invariant(++word < width, name + " has room for " + column);
         }
         int shift = usedBits[word];

@@ -14,10 +14,10 @@ public abstract class PooledTable extends Table {
     public final void touchFree(int rows) {
         long sum = 0;
         for (int place = Math.max(0, free - rows); place < free; place++) {
-            sum += getLong(freeRows.getInt(place) * width);
+            sum += peekLong(freeRows.getInt(place) * width);
         }
         for (int fresh = 1; fresh <= rows - free; fresh++) {
-            sum += getLong((highestRow() + fresh) * width);
+            sum += peekLong((highestRow() + fresh) * width);
         }
         touched = sum;
     }

@@ -2,15 +2,12 @@ package meridian.core.store;
 
 import static meridian.core.store.Invariant.invariant;
 
-import java.util.Objects;
-
 /** The memory of a table: slabs cut into rows of {@link Words}. A row that was never used is blank, and sealed as such. */
 abstract class Rows extends Slabs {
     /** Words in a row, a power of two from 4. Where speed counts it is passed as a constant instead. */
     final int width;
 
     private int highestRow;
-    private UndoLog undoLog;
 
     Rows(Store store, int width) {
         super(store);
@@ -28,13 +25,12 @@ abstract class Rows extends Slabs {
 
     /** For reading ahead: a field of any row at all, unchecked. */
     public final long peek(int row, Column column) {
-        long[] slab = slabOrNull(row, column.width());
-        return slab == null ? 0 : column.read(slab, start(row, column.width()));
+        return column.read(anySlab(slabIndex(row, column.width())), start(row, column.width()));
     }
 
     /** Likewise. */
     public final long peekKey(int row, int width) {
-        return getLong(row * width + Words.KEY);
+        return Words.load(anySlab(slabIndex(row, width)), start(row, width), Words.KEY);
     }
 
     /** Starts bringing one cache line of each row into the cache. The rows need not exist. */
@@ -43,7 +39,7 @@ abstract class Rows extends Slabs {
     }
 
     static long start(int row, int width) {
-        return offset(row * width);
+        return ((long) row & WORDS / width - 1) * width * Long.BYTES;
     }
 
     final long[] slabOrNull(int row, int width) {
@@ -52,43 +48,22 @@ abstract class Rows extends Slabs {
 
     final long[] slab(int row, int width) {
         assert width == this.width : "tests see to it that a column is used with its own table";
-        return Objects.requireNonNull(slabOrNull(row, width));
-    }
-
-    final long[] slabToChange(int row, int width) {
-        long[] slab = slab(row, width);
-        beforeChange(slab, start(row, width), row);
-        return slab;
-    }
-
-    final void beforeChange(long[] slab, long start, int row) {
-        if (undoLog != null) {
-            undoLog = undoLog.keep(slab, start, row);
-        }
-    }
-
-    final UndoLog beginUndoLog() {
-        undoLog = new UndoLog(width, highestRow, undoLog);
-        return undoLog;
+        return slab(slabIndex(row, width));
     }
 
     final long word(int row, int word) {
         return Words.load(slab(row, width), start(row, width), word);
     }
 
-    final void setWord(int row, int word, long value) {
-        Words.add(slabToChange(row, width), start(row, width), word, value - word(row, word));
-    }
-
     final boolean isSealed(int row) {
-        return isAllocated(row) && isSealed(slab(row, width), row);
+        return isAllocated(row) && isSealed(slab(row, width), row, width);
     }
 
     /** The first row from one up to but not including another that exists and is damaged, or else that other. */
     final int firstDamaged(int from, int to) {
         for (int row = from; row < to; row++) {
             long[] slab = slabOrNull(row, width);
-            if (slab != null && !isSealed(slab, row)) {
+            if (slab != null && !isSealed(slab, row, width)) {
                 return row;
             }
         }
@@ -110,13 +85,13 @@ abstract class Rows extends Slabs {
     }
 
     /** With a constant width the check has no loop. */
-    private boolean isSealed(long[] slab, int row) {
+    final boolean isSealed(long[] slab, int row, int words) {
         long start = start(row, width);
-        return switch (width) {
+        return switch (words) {
             case 4 -> Words.isSealed(slab, start, row, 4);
             case 8 -> Words.isSealed(slab, start, row, 8);
             case 16 -> Words.isSealed(slab, start, row, 16);
-            default -> Words.isSealed(slab, start, row, width);
+            default -> Words.isSealed(slab, start, row, words);
         };
     }
 

@@ -20,13 +20,19 @@ public class Slabs {
     /** With the array's header, this fills the two cache lines that a processor fetches as a pair. */
     static final int PADDING_WORDS = 14;
 
-    private static final long FIRST_OFFSET = UnsafeApi.arrayBaseOffset(long[].class) + PADDING_WORDS * Long.BYTES;
+    static final long FIRST_OFFSET = UnsafeApi.arrayBaseOffset(long[].class) + PADDING_WORDS * Long.BYTES;
+
+    /** Stands in for every slab that has not been made, and is never written to. */
+    private static final long[] ABSENT = newSlab();
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
     protected long touched;
 
     private final SpareSlabs spares;
     private long[][] slabs = new long[1][];
+
+    /** The same with {@link #ABSENT} for null, so that reading takes no branch. Its length is a power of two. */
+    private long[][] readable = {ABSENT};
 
     public Slabs(Store store) {
         this.spares = store.spares;
@@ -36,40 +42,69 @@ public class Slabs {
         return new long[PADDING_WORDS + WORDS];
     }
 
-    /** Where a word lies in its slab, in bytes. */
+    /** How many bytes a word lies after the first of its slab. */
     static long offset(int word) {
-        return FIRST_OFFSET + (long) (word & WORDS - 1) * Long.BYTES;
+        return ((long) word & WORDS - 1) * Long.BYTES;
     }
 
     /** Takes any index at all. */
     public final long getLong(int index) {
-        long[] slab = slabOrNull(index >>> BITS);
-        return slab == null ? 0 : UnsafeApi.getLong(slab, offset(index));
+        return Words.load(slabOrAbsent(index >>> BITS), offset(index), 0);
+    }
+
+    /** For reading ahead: as {@link #getLong}, but an index beyond the last slab gives some other word. */
+    public final long peekLong(int index) {
+        return Words.load(anySlab(index >>> BITS), offset(index), 0);
     }
 
     /** Starts bringing into the cache the word at each of these numbers times a stride, plus an offset. They need not exist. */
     public final void touchWords(Numbers numbers, int stride, int offset) {
+        // The shorter this loop, the more of its loads the processor has under way at once.
+        long[][] all = readable;
         int[] values = numbers.values;
         long sum = 0;
         for (int index = 0, size = numbers.size; index < size; index++) {
-            sum += getLong(values[index] * stride + offset);
+            int word = values[index] * stride + offset;
+            sum += Words.load(Objects.requireNonNull(all[word >>> BITS & all.length - 1]), offset(word), 0);
         }
         touched = sum;
     }
 
+    /** For reading ahead: replaces each number with the half of a word that it counts to. */
+    public final void replaceWithInts(Numbers numbers) {
+        int[] values = numbers.values;
+        for (int index = 0, size = numbers.size; index < size; index++) {
+            values[index] = UnsafeApi.getInt(anySlab(values[index] >>> BITS + 1), halfOffset(values[index]));
+        }
+    }
+
     /** Counts in halves of words, and takes any index at all. */
     public final int getInt(int index) {
-        long[] slab = slabOrNull(index >>> BITS + 1);
-        return slab == null ? 0 : UnsafeApi.getInt(slab, halfOffset(index));
+        return UnsafeApi.getInt(slabOrAbsent(index >>> BITS + 1), halfOffset(index));
     }
 
     final long[] slabOrNull(int slab) {
         return slab >= 0 && slab < slabs.length ? slabs[slab] : null;
     }
 
+    /** Throws unless it has been made. */
+    final long[] slab(int slab) {
+        // Unless the compiler knows that it is no null, it fences every unchecked access.
+        return Objects.requireNonNull(slabs[slab]);
+    }
+
+    /** For reading only. */
+    final long[] slabOrAbsent(int slab) {
+        return slab < readable.length ? anySlab(slab) : ABSENT;
+    }
+
+    /** For reading ahead. */
+    final long[] anySlab(int slab) {
+        return Objects.requireNonNull(readable[slab & readable.length - 1]);
+    }
+
     final long[] slabOrNew(int slab) {
         long[] found = slabOrNull(slab);
-        // Unless the compiler knows that it is no null, it fences every unchecked access.
         return Objects.requireNonNull(found == null ? add(slab) : found);
     }
 
@@ -78,14 +113,18 @@ public class Slabs {
         if (slabOrNull(slab) != null) {
             spares.takeBack(slabs[slab]);
             slabs[slab] = null;
+            readable[slab] = ABSENT;
         }
     }
 
     private long[] add(int slab) {
         if (slab >= slabs.length) {
+            int before = slabs.length;
             slabs = Arrays.copyOf(slabs, 2 * Integer.highestOneBit(slab));
+            readable = Arrays.copyOf(readable, slabs.length);
+            Arrays.fill(readable, before, slabs.length, ABSENT);
         }
-        slabs[slab] = spares.take();
+        slabs[slab] = readable[slab] = spares.take();
         onAdded(slab);
         return slabs[slab];
     }
@@ -93,6 +132,6 @@ public class Slabs {
     void onAdded(int slab) {}
 
     static long halfOffset(int index) {
-        return FIRST_OFFSET + (long) (index & 2 * WORDS - 1) * Integer.BYTES;
+        return FIRST_OFFSET + ((long) index & 2 * WORDS - 1) * Integer.BYTES;
     }
 }

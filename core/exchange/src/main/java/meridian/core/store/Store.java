@@ -16,11 +16,13 @@ public final class Store {
     public final SpareSlabs spares = new SpareSlabs();
     long hash;
 
-    /**
-     * While it is set, rows are used without a check of their seals. Damage to one can then
-     * change the chain, which is never certified, and is still there for the scrubber, a view or a snapshot to find.
-     */
-    public boolean trusting;
+    /** Is 0 while rows can be used with no more ado: the store is trusting, and no table is being copied. */
+    int cares = 1;
+
+    boolean trusting;
+
+    /** The undo logs that have not ended. */
+    private volatile int copies;
 
     final List<SummedSlabs> indexes = new ArrayList<>();
 
@@ -34,6 +36,25 @@ public final class Store {
     public <T extends Table> T add(T table) {
         tables.add(table);
         return table;
+    }
+
+    /**
+     * Until {@link #stopTrusting}, rows are used without a check of their seals. Damage to one can then change the chain, which is
+     * never certified, and is still there for the scrubber, a view or a snapshot to find.
+     */
+    public void trust() {
+        trusting = true;
+        cares = copies;
+    }
+
+    public void stopTrusting() {
+        trusting = false;
+        cares = 1;
+    }
+
+    /** For any thread. */
+    synchronized void countCopies(int change) {
+        copies += change;
     }
 
     public long hash() {

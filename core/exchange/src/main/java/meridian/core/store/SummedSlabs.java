@@ -26,22 +26,22 @@ public class SummedSlabs extends Slabs {
 
     public final void setLong(int index, long value) {
         long[] slab = slabOrNew(index >>> BITS);
-        long before = UnsafeApi.getLong(slab, offset(index));
-        UnsafeApi.putLong(slab, offset(index), value);
+        long before = Words.load(slab, offset(index), 0);
+        Words.store(slab, offset(index), 0, value);
         sums[index >>> BITS] += value - before;
     }
 
     /** Counts in halves of words. */
     public final void setInt(int index, int value) {
         long[] slab = slabOrNew(index >>> BITS + 1);
-        long before = UnsafeApi.getLong(slab, offset(index >>> 1));
+        long before = Words.load(slab, offset(index >>> 1), 0);
         UnsafeApi.putInt(slab, halfOffset(index), value);
-        sums[index >>> BITS + 1] += UnsafeApi.getLong(slab, offset(index >>> 1)) - before;
+        sums[index >>> BITS + 1] += Words.load(slab, offset(index >>> 1), 0) - before;
     }
 
     /** Fault injection: flips a bit as failing memory would, with no word to the sum. */
     public final void damage(int index, int bit) {
-        UnsafeApi.putLong(slabOrNew(index >>> BITS), offset(index), getLong(index) ^ 1L << bit);
+        Words.store(slabOrNew(index >>> BITS), offset(index), 0, getLong(index) ^ 1L << bit);
     }
 
     final int slabsUsed() {

@@ -22,6 +22,7 @@ public abstract class Table extends Rows implements Records {
     final Store store;
     private final String name;
     private final Column[] columns;
+    private UndoLog undoLog;
 
     Table(Store store, Layout layout) {
         super(store, layout.width());
@@ -114,6 +115,41 @@ public abstract class Table extends Rows implements Records {
         return row;
     }
 
+    /**
+     * Must come before a row is changed, and may come before any other use.
+     *
+     * @param checkedWords so many at its start are checked against the seal unless the store is trusting, and the others taken to be 0
+     */
+    final void beforeUse(int row, int checkedWords) {
+        if (store.cares != 0) {
+            takeCare(row, checkedWords);
+        }
+    }
+
+    private void takeCare(int row, int checkedWords) {
+        long[] slab = slabOrNull(row, width);
+        if (slab == null || checkedWords > 0 && !store.trusting && !isSealed(slab, row, checkedWords)) {
+            throw damaged(row);
+        }
+        if (undoLog != null) {
+            undoLog = undoLog.keep(slab, start(row, width), row);
+        }
+    }
+
+    final long[] slabToChange(int row, int width) {
+        beforeUse(row, 0);
+        return slab(row, width);
+    }
+
+    final UndoLog beginUndoLog() {
+        undoLog = new UndoLog(width, highestRow(), undoLog, store);
+        return undoLog;
+    }
+
+    final void setWord(int row, int word, long value) {
+        Words.add(slabToChange(row, width), start(row, width), word, value - word(row, word));
+    }
+
     /** Checks those that exist, from one up to but not including another. */
     final void checkRows(int from, int to) {
         int first = firstDamaged(from, to);
@@ -126,14 +162,15 @@ public abstract class Table extends Rows implements Records {
     /** For a table that keeps copies of some fields of these rows elsewhere. */
     protected void checkCopies(int from, int to) {}
 
-    /** For a row that nearly every order reads: see {@link Store#trusting}. */
+    /** For a row that nearly every order reads: see {@link Store#trust}. */
     public final int checkUnlessTrusting(int row) {
-        return store.trusting ? row : check(row);
+        beforeUse(row, width);
+        return row;
     }
 
     /** Checks a row that an index gave for this key, and so checks the index too. */
     protected final int check(int row, long key) {
-        invariant(key(check(row)) == key, "an index leads to the record that it names");
+        invariant(key(checkUnlessTrusting(row)) == key, "an index leads to the record that it names");
         return row;
     }
 

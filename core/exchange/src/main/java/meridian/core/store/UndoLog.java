@@ -14,6 +14,7 @@ final class UndoLog {
     /** Of a copy that was frozen before this one. For the core's thread. */
     private UndoLog earlier;
 
+    private final Store store;
     private final int width;
     private final int highestRow;
     private final BitSet logged = new BitSet();
@@ -25,7 +26,9 @@ final class UndoLog {
         void setWord(int index, long value);
     }
 
-    UndoLog(int width, int highestRow, UndoLog earlier) {
+    UndoLog(int width, int highestRow, UndoLog earlier, Store store) {
+        this.store = store;
+        store.countCopies(1);
         this.width = width;
         this.highestRow = highestRow;
         this.earlier = earlier;
@@ -51,7 +54,7 @@ final class UndoLog {
             try {
                 chunks.add(ByteBuffer.allocateDirect(CHUNK_BYTES).order(ByteOrder.nativeOrder()));
             } catch (OutOfMemoryError e) {
-                ended = true; // That costs the snapshot, and not the core.
+                end(); // That costs the snapshot, and not the core.
                 return;
             }
         }
@@ -87,6 +90,7 @@ final class UndoLog {
     private synchronized boolean end() {
         boolean wasGoingOn = !ended;
         ended = true;
+        store.countCopies(wasGoingOn ? -1 : 0);
         return wasGoingOn;
     }
 }

@@ -23,18 +23,18 @@ final class Words {
     private Words() {}
 
     static long load(long[] slab, long start, int word) {
-        return UnsafeApi.getLong(slab, start + word * Long.BYTES);
+        return UnsafeApi.getLong(slab, start + (long) word * Long.BYTES + Slabs.FIRST_OFFSET);
     }
 
     /** Leaves the seal as it was. */
     static void store(long[] slab, long start, int word, long value) {
-        UnsafeApi.putLong(slab, start + word * Long.BYTES, value);
+        UnsafeApi.putLong(slab, start + (long) word * Long.BYTES + Slabs.FIRST_OFFSET, value);
     }
 
     /** Moves the seal by the difference, so that a damaged row stays visibly damaged. */
     static void add(long[] slab, long start, int word, long change) {
         store(slab, start, word, load(slab, start, word) + change);
-        store(slab, start, SEAL, load(slab, start, SEAL) + change * (word * WEIGHT_STEP - 1));
+        store(slab, start, SEAL, load(slab, start, SEAL) + change * ((long) word * WEIGHT_STEP - 1));
     }
 
     static boolean isSealed(long[] slab, long start, int row, int width) {

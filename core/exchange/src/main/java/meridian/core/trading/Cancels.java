@@ -3,6 +3,7 @@ package meridian.core.trading;
 import java.util.function.Predicate;
 import meridian.core.rules.Rules;
 import meridian.core.state.Account;
+import meridian.core.state.BookSide;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
 import meridian.core.state.OpenOrders;
@@ -17,7 +18,6 @@ import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
-import meridian.protocol.sbe.Side;
 
 /** Ends orders. */
 public final class Cancels {
@@ -44,7 +44,7 @@ public final class Cancels {
         if (!ticket.pickUpOwn(request.orderRef())) {
             return RejectReason.UnknownOrder;
         }
-        if (ticket.instrument().status() == InstrumentStatus.Halted) {
+        if (!ticket.instrument().isOpen() && ticket.instrument().status() == InstrumentStatus.Halted) {
             return RejectReason.InstrumentNotOpen;
         }
         cancel(ticket, clientOrderId, CancelReason.Requested);
@@ -69,19 +69,14 @@ public final class Cancels {
     /** Makes way for an order that is about to be matched. */
     void trim(Ticket incoming) {
         if (incoming.instrument().isPerpetual()) {
-            trim(
-                    incoming.account,
-                    incoming.instrument(),
-                    incoming.position,
-                    incoming.order.side(),
-                    CancelReason.ReduceOnly);
+            trim(incoming.account, incoming.position, incoming.side(), CancelReason.ReduceOnly);
         }
     }
 
     /** Reduce-only orders may rest only while all the orders on their side together could do no more than close. */
-    void trim(Account account, Instrument perpetual, Position position, Side side, CancelReason reason) {
+    void trim(Account account, Position position, BookSide side, CancelReason reason) {
         if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
-            openOrders.selectReduceOnly(account, perpetual.id(), selection.of(EVERY_ORDER));
+            openOrders.selectReduceOnly(account, side.instrument.id(), selection.of(EVERY_ORDER));
             cancelSelection(reason);
         }
     }
@@ -103,7 +98,7 @@ public final class Cancels {
 
     /** Takes some or all of what an order shows off the book. */
     void withdraw(Ticket ticket, long quantity) {
-        long levelQuantity = books.reduce(ticket.instrument(), ticket.order, quantity);
+        long levelQuantity = books.reduce(ticket.side(), ticket.order, quantity);
         output.feed().reduced(ticket.instrument(), ticket.order, quantity, levelQuantity);
     }
 

@@ -1,7 +1,6 @@
 package meridian.core.trading;
 
 import meridian.core.state.Account;
-import meridian.core.state.Execution;
 import meridian.core.state.Holders;
 import meridian.core.state.Instrument;
 import meridian.core.state.Position;
@@ -21,7 +20,7 @@ final class Deleveraging {
     private final Settlement settlement;
     private final Cancels cancels;
     private final Feed feed;
-    private final Execution execution;
+
     private final Account counterparty;
     private final Position position;
 
@@ -32,7 +31,7 @@ final class Deleveraging {
         this.settlement = settlement;
         this.cancels = cancels;
         this.feed = feed;
-        this.execution = new Execution(state.venue);
+
         this.counterparty = new Account(state.accounts);
         this.position = new Position(state.positions);
     }
@@ -59,7 +58,7 @@ final class Deleveraging {
 
     private void take(Closeout closeout, Side side, long concession) {
         Instrument perpetual = closeout.ticket.instrument();
-        long held = position.find(counterparty.id(), perpetual.id()).opposite(side);
+        long held = position.find(counterparty.id(), perpetual.id()).opposite(perpetual.side(side));
         long quantity = Math.min(held, closeout.wantedAt(perpetual.referencePrice()));
         if (quantity > 0) {
             execute(closeout, side, quantity, affordable(concession, perpetual, quantity));
@@ -69,12 +68,12 @@ final class Deleveraging {
     private void execute(Closeout closeout, Side side, long quantity, long concession) {
         Instrument perpetual = closeout.ticket.instrument();
         long price = perpetual.clampPrice(perpetual.referencePrice() + Sides.signed(side, concession));
-        execution.begin(perpetual, price, quantity, side);
-        feed.traded(perpetual, execution, Feed.NO_ORDER, side, 0);
-        settlement.impose(perpetual, counterparty.id(), side, execution, Liquidity.Deleveraging);
-        settlement.settleLiquidated(closeout.ticket, execution, Liquidity.Deleveraging);
+        settlement.begin(perpetual.side(side), price, quantity);
+        feed.traded(perpetual.side(side), Feed.NO_ORDER, 0);
+        settlement.impose(perpetual, counterparty.id(), side, Liquidity.Deleveraging);
+        settlement.settleLiquidated(closeout.ticket, Liquidity.Deleveraging);
         position.find(counterparty.id(), perpetual.id());
-        cancels.trim(counterparty, perpetual, position, side, CancelReason.Deleveraging);
+        cancels.trim(counterparty, position, perpetual.side(side), CancelReason.Deleveraging);
     }
 
     /** A counterparty gives up no more than its profit on this book, and no more than leaves it healthy. */

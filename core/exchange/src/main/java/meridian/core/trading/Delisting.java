@@ -2,7 +2,6 @@ package meridian.core.trading;
 
 import static meridian.core.store.Table.NONE;
 
-import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
@@ -18,13 +17,11 @@ public final class Delisting {
     private final State state;
     private final Cancels cancels;
     private final Settlement settlement;
-    private final Execution execution;
 
     Delisting(State state, Cancels cancels, Settlement settlement) {
         this.state = state;
         this.cancels = cancels;
         this.settlement = settlement;
-        this.execution = new Execution(state.venue);
     }
 
     void onTick() {
@@ -56,8 +53,8 @@ public final class Delisting {
     }
 
     private int firstOrder(Instrument instrument) {
-        int bid = state.books.first(instrument, Side.Buy);
-        return bid != NONE ? bid : state.books.first(instrument, Side.Sell);
+        int bid = state.books.first(instrument.side(Side.Buy));
+        return bid != NONE ? bid : state.books.first(instrument.side(Side.Sell));
     }
 
     private void settleSomeAccounts(Instrument perpetual) {
@@ -66,9 +63,10 @@ public final class Delisting {
             long size = state.positions.size(account, perpetual.id());
             if (size != 0) {
                 Side side = Sides.closing(size);
-                execution.begin(perpetual, perpetual.referencePrice(), Math.abs(size), Sides.opposite(side));
-                state.venue.addUnmatched(Sides.signed(side, execution.notional()));
-                settlement.impose(perpetual, account, side, execution, Liquidity.Settlement);
+                long notional =
+                        settlement.begin(perpetual.side(side).opposite(), perpetual.referencePrice(), Math.abs(size));
+                state.venue.addUnmatched(Sides.signed(side, notional));
+                settlement.impose(perpetual, account, side, Liquidity.Settlement);
             }
         }
         perpetual.setSettledAccounts(last);

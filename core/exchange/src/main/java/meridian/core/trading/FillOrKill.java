@@ -2,13 +2,11 @@ package meridian.core.trading;
 
 import static meridian.core.store.Table.NONE;
 
+import meridian.core.state.BookSide;
 import meridian.core.state.Books;
-import meridian.core.state.Instrument;
 import meridian.core.state.Order;
-import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.protocol.sbe.SelfTradeRule;
-import meridian.protocol.sbe.Side;
 
 /** Walks a book as {@link Matching} would, and changes nothing. Resting orders have reserved all they need, so it is exact. */
 final class FillOrKill {
@@ -23,14 +21,14 @@ final class FillOrKill {
         this.resting = new Order(state.orders);
     }
 
-    boolean wouldFill(
-            Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule, int most) {
+    boolean wouldFill(BookSide side, int account, long limit, long quantity, SelfTradeRule rule, int most) {
         mostMeetings = most;
         missing = quantity;
         meetings = 0;
-        int first = books.first(instrument, Sides.opposite(side));
-        while (first != NONE && Sides.reaches(side, limit, resting.moveTo(first).price())) {
-            if (!passesShown(instrument, first, account, rule) || !passesReserves(instrument, first, account)) {
+        int first = books.first(side.opposite());
+        while (first != NONE && side.reaches(limit, resting.moveTo(first).price())) {
+            if (!passesShown(side.opposite(), first, account, rule)
+                    || !passesReserves(side.opposite(), first, account)) {
                 break;
             }
             first = books.firstBehindLevelOf(resting);
@@ -44,9 +42,9 @@ final class FillOrKill {
     }
 
     /** Returns whether the walk goes on. */
-    private boolean passesShown(Instrument instrument, int first, int account, SelfTradeRule rule) {
+    private boolean passesShown(BookSide side, int first, int account, SelfTradeRule rule) {
         for (int row = first; row != NONE; row = resting.behind()) {
-            boolean lapsed = Risk.hasLapsed(instrument, resting.moveTo(row));
+            boolean lapsed = Risk.hasLapsed(side, resting.moveTo(row));
             boolean own = !lapsed && resting.account() == account;
             if (!meet(lapsed || own ? 0 : resting.shown()) || own && rule != SelfTradeRule.CancelResting) {
                 return false;
@@ -56,10 +54,10 @@ final class FillOrKill {
     }
 
     /** The icebergs have been refilled by now, in the same order, and each gives all that it has left. */
-    private boolean passesReserves(Instrument instrument, int first, int account) {
+    private boolean passesReserves(BookSide side, int first, int account) {
         for (int row = first; row != NONE; row = resting.behind()) {
             long reserve = resting.moveTo(row).open() - resting.shown();
-            if (reserve > 0 && resting.account() != account && !Risk.hasLapsed(instrument, resting) && !meet(reserve)) {
+            if (reserve > 0 && resting.account() != account && !Risk.hasLapsed(side, resting) && !meet(reserve)) {
                 return false;
             }
         }

@@ -165,7 +165,7 @@ public final class Liquidations {
             }
             if (cannotWait && closed > 0) {
                 position.find(account.id(), perpetual.id());
-                cancels.trim(account, perpetual, position, side, CancelReason.Liquidation);
+                cancels.trim(account, position, perpetual.side(side), CancelReason.Liquidation);
             }
             if (cannotWait && (closed == 0 || account.liquidationCount() % RECORDS_PER_CANCEL == 0)) {
                 massCancels.forLiquidation(account.id());

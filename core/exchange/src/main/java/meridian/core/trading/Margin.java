@@ -3,6 +3,7 @@ package meridian.core.trading;
 import static meridian.core.store.Invariant.invariant;
 
 import meridian.core.state.Account;
+import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.Balances;
 import meridian.core.state.Drift;
@@ -14,7 +15,6 @@ import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.store.Numbers;
 import meridian.core.store.Places;
-import meridian.protocol.sbe.Side;
 
 /**
  * Cross margin over all of an account's perpetuals.
@@ -93,8 +93,9 @@ public final class Margin {
         return surplus(account, cash) >= -renewals.relief(account);
     }
 
-    boolean meetsInitial(Account account, long cost) {
-        return covers(account, cash(account.id()) - cost);
+    /** For an order on a perpetual. */
+    boolean meetsInitial(Ticket ticket, long cost) {
+        return covers(ticket.account, ticket.held.unheld() - cost);
     }
 
     /** How far its equity is below zero, if at all. */
@@ -144,28 +145,34 @@ public final class Margin {
         return amount <= unheld && (asset != Assets.MARGIN_ASSET || covers(account, unheld - amount));
     }
 
-    void addOpen(Ticket ticket, Side side, long change, boolean reduceOnly) {
+    void addOpen(Ticket ticket, long change) {
         Position position = ticket.position;
         long exposureBefore = position.exposure();
-        position.addOpen(side, change, reduceOnly);
-        if (position.exposure() != exposureBefore) {
-            long moreMargin = moreInitial(ticket.instrument(), exposureBefore, position.exposure());
-            ticket.account.addRequirement(moreMargin, Math.abs(moreMargin), 1);
-        }
+        position.addOpen(ticket.side(), change, ticket.order.isReduceOnly());
+        long moreMargin = moreInitial(ticket.instrument(), exposureBefore, position.exposure());
+        ticket.account.addRequirement(moreMargin, Math.abs(moreMargin), 1);
     }
 
-    void move(Ticket ticket, long size, long cost) {
+    /** Moves some of an order's open quantity into its position, which has just paid the funding that it owed. */
+    void fill(Ticket ticket, long quantity, long moreCost, long funding) {
         Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
-        long traded = perpetual.up(perpetual.referencePrice(), Math.abs(size - position.size()));
+        long mark = perpetual.referencePrice();
         long exposureBefore = position.exposure();
-        long unrealisedBefore = position.unrealised(perpetual);
-        ticket.account.countPositions(Math.abs(Long.signum(size)) - Math.abs(Long.signum(position.size())));
-        positions.holders.onMove(ticket.account.id(), perpetual.id(), position.size(), size);
-        position.move(size, cost, perpetual.fundingIndex());
+        long sizeBefore = position.size();
+        long size = sizeBefore + ticket.side().signed(quantity);
+
+        position.move(size - sizeBefore, moreCost, perpetual.fundingIndex());
+        if (!ticket.order.isImposed()) {
+            position.addOpen(ticket.side(), -quantity, ticket.order.isReduceOnly());
+        }
+        ticket.account.countPositions((int) (Arithmetic.maskUnlessZero(sizeBefore) - Arithmetic.maskUnlessZero(size)));
+        positions.holders.onMove(ticket.account.id(), perpetual.id(), sizeBefore, size);
+
         long moreMargin = moreInitial(perpetual, exposureBefore, position.exposure());
-        long moreUnrealised = position.unrealised(perpetual) - unrealisedBefore;
-        ticket.account.addRequirement(moreMargin - moreUnrealised, Math.abs(moreMargin) + traded, 1);
+        long moreUnrealised = perpetual.down(mark, size) - perpetual.down(mark, sizeBefore) - moreCost + funding;
+        ticket.account.addRequirement(
+                moreMargin - moreUnrealised, Math.abs(moreMargin) + perpetual.up(mark, quantity), 1);
     }
 
     private long cash(int account) {

@@ -29,7 +29,7 @@ public final class MarginRates {
     }
 
     public static long initialBps(int listedBps, long tierQuantity, long exposure) {
-        return Math.min(BPS, listedBps * (2 + tier(tierQuantity, exposure)) / 2);
+        return Math.min(BPS, exposure <= tierQuantity ? listedBps : listedBps * (2 + tier(tierQuantity, exposure)) / 2);
     }
 
     static long maintenanceBps(Instrument perpetual, long exposure) {
@@ -51,6 +51,6 @@ public final class MarginRates {
 
     /** The slack lets a healthy account pay for the rounding of the order that closes its position. */
     private static long required(long rateBps, Instrument perpetual, long exposure) {
-        return at(rateBps, perpetual, exposure) + Long.signum(exposure) * perpetual.slack();
+        return at(rateBps, perpetual, exposure) + (perpetual.slack() & Arithmetic.maskUnlessZero(exposure));
     }
 }

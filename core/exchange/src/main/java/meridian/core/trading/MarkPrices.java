@@ -81,7 +81,7 @@ final class MarkPrices {
                 perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
         long standingSince = pricing.feedNumberAtIndex(perpetual.id());
         int lapsed = 0;
-        int row = books.first(perpetual, side);
+        int row = books.first(perpetual.side(side));
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {
             long price = order.moveTo(row).price();
             if (Sides.signed(side, price - index) <= 0) {
@@ -89,12 +89,12 @@ final class MarkPrices {
             }
             row = books.behind(order);
             if (Prefetch.isDueAfter(visited)) {
-                prefetch.beforeWalk(perpetual, side, index, 2 * visited);
+                prefetch.beforeWalk(perpetual.side(side), index, 2 * visited);
             }
-            if (Risk.hasLapsed(perpetual, order)) {
+            if (Risk.hasLapsed(perpetual.side(side), order)) {
                 cancels.cancel(order.row(), CancelReason.MarkMoved);
                 if (Prefetch.isDueAfter(++lapsed)) {
-                    prefetch.beforeSweep(perpetual, side, index, Long.MAX_VALUE, 2 * lapsed);
+                    prefetch.beforeSweep(perpetual.side(side), index, Long.MAX_VALUE, 2 * lapsed);
                 }
                 continue;
             }

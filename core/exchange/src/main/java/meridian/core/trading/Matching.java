@@ -1,13 +1,12 @@
 package meridian.core.trading;
 
 import java.util.function.LongUnaryOperator;
+import meridian.core.state.BookSide;
 import meridian.core.state.Books;
-import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.Prefetch;
-import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.SweepQuotas;
 import meridian.core.state.Ticket;
@@ -17,7 +16,6 @@ import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.SelfTradeRule;
-import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 
 /** An incoming order meets the resting ones. */
@@ -34,8 +32,6 @@ final class Matching {
     /** A trader's sweep that gets this far may have outrun what was read ahead for its request. */
     private static final int MEETINGS_OF_A_LONG_SWEEP = 32;
 
-    private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
-
     private final Venue venue;
     private final OpenOrders openOrders;
     private final Books books;
@@ -43,7 +39,7 @@ final class Matching {
     private final Settlement settlement;
     private final Cancels cancels;
     private final Feed feed;
-    private final Execution execution;
+
     private final Ticket resting;
     private final Prefetch prefetch;
 
@@ -58,7 +54,7 @@ final class Matching {
         this.settlement = settlement;
         this.cancels = cancels;
         this.feed = feed;
-        this.execution = new Execution(state.venue);
+
         this.resting = new Ticket(state);
         this.prefetch = state.prefetch;
     }
@@ -70,8 +66,11 @@ final class Matching {
     /** Trades what it can of a trader's order, and rests or cancels the remainder. */
     void match(Ticket incoming) {
         cancels.trim(incoming);
-        CancelReason stopped = sweep(incoming, ALL_OF_IT);
-        charge(incoming, meetings);
+        CancelReason stopped = null;
+        if (incoming.side().crosses(incoming.order.price())) {
+            stopped = sweep(incoming, null);
+            charge(incoming, meetings);
+        }
         if (incoming.order.open() == 0) {
             incoming.finish();
         } else if (stopped == null && mayRest(incoming.order.timeInForce())) {
@@ -100,33 +99,34 @@ final class Matching {
     /**
      * Returns why the order must be cancelled, or null if it is filled, wants no more or no longer crosses.
      *
-     * @param wanted the most that the order may take next at a price
+     * @param wanted the most that the order may take next at a price, or null for all that it has open
      */
     CancelReason sweep(Ticket incoming, LongUnaryOperator wanted) {
         Instrument instrument = incoming.instrument();
-        Side side = incoming.order.side();
+        BookSide side = incoming.side();
         long limit = incoming.order.price();
         long firstFeedNumber = instrument.lastFeedNumber() + 1;
         meetings = 0;
-        while (books.crosses(instrument, side, limit) && incoming.order.open() > 0) {
+        while (incoming.order.open() > 0 && side.crosses(limit)) {
             if (meetings == MAX_MEETINGS
                     || meetings == mostMeetings(true)
                             && !incoming.order.isImposed()
                             && cutsShort(incoming.order.account())) {
                 return CancelReason.MatchLimit;
             }
-            resting.pickUp(instrument, books.first(instrument, Sides.opposite(side)));
-            if (takes(incoming, wanted) == 0) {
+            resting.pickUpFirst(side.opposite());
+            long takes = takes(incoming, wanted);
+            if (takes == 0) {
                 break;
             }
             boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || incoming.order.isImposed();
             if (unforeseen && Prefetch.isDueAfter(meetings)) {
-                prefetch.beforeSweep(instrument, resting.order.side(), limit, incoming.order.open(), 2 * meetings);
+                prefetch.beforeSweep(side.opposite(), limit, incoming.order.open(), 2 * meetings);
             }
-            if (Risk.hasLapsed(instrument, resting.order)) {
+            if (Risk.hasLapsed(side.opposite(), resting.order)) {
                 cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
             } else if (resting.order.account() != incoming.order.account()) {
-                trade(incoming, wanted, resting.order.joined() >= firstFeedNumber);
+                trade(incoming, takes, wanted, resting.order.joined() >= firstFeedNumber);
             } else if (preventSelfTrade(incoming.order.selfTradeRule())) {
                 return CancelReason.SelfTrade;
             }
@@ -143,11 +143,10 @@ final class Matching {
     }
 
     /** @param metBefore then it is an iceberg, and all else at its price has had its turn, so its reserve may trade too */
-    private void trade(Ticket incoming, LongUnaryOperator wanted, boolean metBefore) {
-        Instrument instrument = incoming.instrument();
+    private void trade(Ticket incoming, long takes, LongUnaryOperator wanted, boolean metBefore) {
         Order maker = resting.order;
-        long shown = Math.min(takes(incoming, wanted), maker.shown());
-        execute(incoming, shown, maker.id(), books.reduce(instrument, maker, shown));
+        long shown = Math.min(takes, maker.shown());
+        execute(incoming, shown, maker.id(), books.reduce(resting.side(), maker, shown));
         long reserve = metBefore && !maker.isResting() ? Math.min(takes(incoming, wanted), maker.open()) : 0;
         if (reserve > 0) {
             execute(incoming, reserve, Feed.NO_ORDER, 0);
@@ -162,23 +161,24 @@ final class Matching {
     }
 
     private long takes(Ticket incoming, LongUnaryOperator wanted) {
-        return Math.min(incoming.order.open(), wanted.applyAsLong(resting.order.price()));
+        long open = incoming.order.open();
+        return wanted == null ? open : Math.min(open, wanted.applyAsLong(resting.order.price()));
     }
 
     private void execute(Ticket incoming, long quantity, long orderIdInFeed, long levelQuantity) {
         Instrument instrument = incoming.instrument();
-        execution.begin(instrument, resting.order.price(), quantity, resting.order.side());
-        feed.traded(instrument, execution, orderIdInFeed, resting.order.side(), levelQuantity);
+        settlement.begin(resting.side(), resting.order.price(), quantity);
+        feed.traded(resting.side(), orderIdInFeed, levelQuantity);
         if (incoming.order.isImposed()) {
             // A liquidation pays no fee from which a rebate could come.
-            settlement.settle(resting, execution, Liquidity.Maker, Math.max(0, instrument.makerFeeBps()));
-            settlement.settleLiquidated(incoming, execution, Liquidity.Liquidation);
+            settlement.settle(resting, Liquidity.Maker, Math.max(0, instrument.makerFeeBps()));
+            settlement.settleLiquidated(incoming, Liquidity.Liquidation);
         } else {
-            settlement.settle(resting, execution, Liquidity.Maker, instrument.makerFeeBps());
-            settlement.settle(incoming, execution, Liquidity.Taker, instrument.takerFeeBps());
+            settlement.settle(resting, Liquidity.Maker, instrument.makerFeeBps());
+            settlement.settle(incoming, Liquidity.Taker, instrument.takerFeeBps());
         }
         if (!instrument.isPerpetual() && !instrument.hasLiveIndex(venue.nowNanos())) {
-            instrument.setReferencePrice(execution.price());
+            instrument.setReferencePrice(resting.order.price());
         }
     }
 
@@ -187,7 +187,7 @@ final class Matching {
         Order order = ticket.order;
         boolean isNew = !order.hasRow();
         long shown = instrument.rules().shownQuantity(order.display(), order.open());
-        feed.added(instrument, order, books.add(instrument, order, shown));
+        feed.added(instrument, order, books.add(ticket.side(), order, shown));
         if (isNew) {
             openOrders.add(ticket);
         }

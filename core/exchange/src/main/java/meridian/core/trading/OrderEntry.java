@@ -2,13 +2,12 @@ package meridian.core.trading;
 
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
-import meridian.core.state.Books;
+import meridian.core.state.BookSide;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
-import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
@@ -18,7 +17,6 @@ import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SelfTradeRule;
@@ -36,7 +34,7 @@ public final class OrderEntry {
     private final Instruments instruments;
     private final OpenOrders openOrders;
     private final Footprint footprint;
-    private final Books books;
+
     private final Risk risk;
     private final Matching matching;
     private final FillOrKill fillOrKill;
@@ -48,7 +46,7 @@ public final class OrderEntry {
         this.instruments = state.instruments;
         this.openOrders = state.openOrders;
         this.footprint = state.footprint;
-        this.books = state.books;
+
         this.risk = risk;
         this.matching = matching;
         this.fillOrKill = new FillOrKill(state);
@@ -66,20 +64,34 @@ public final class OrderEntry {
         if (refusal != null) {
             return refusal;
         }
-        Side side = request.side();
-        ticket.prepare(instrument, side);
-        long price = request.orderType() == OrderType.Market
-                ? marketPrice(ticket, side, request.quantity())
-                : request.price();
-        refusal = checkOrder(ticket, side, price, request);
+        BookSide side = instrument.side(request.side());
+        ticket.prepare(side);
+        long quantity = request.quantity();
+        long price = request.orderType() == OrderType.Market ? marketPrice(ticket, quantity) : request.price();
+        boolean reduceOnly = request.reduceOnly() == Flag.Yes;
+        TimeInForce timeInForce = request.timeInForce();
+        boolean mayRest = Matching.mayRest(timeInForce);
+        refusal = checkOrder(ticket, price, request, reduceOnly, mayRest);
         if (refusal != null) {
             return refusal;
         }
-        ticket.create(side, price);
-        footprint.countOrder(Matching.mayRest(request.timeInForce()), mayBringBalance(instrument, side));
-        ticket.order.setOrigin(ticket.session.id(), clientOrderId, request.timeInForce(), request.selfTradeRule());
-        ticket.order.setConditions(request.reduceOnly() == Flag.Yes, request.displayQuantity());
-        risk.reserve(ticket, request.quantity());
+        long reservedMark = Risk.reservedMark(ticket, price, mayRest);
+        long hold = Risk.hold(side, price, reservedMark, quantity);
+        refusal = risk.check(ticket, price, quantity, hold, reduceOnly, mayRest);
+        if (refusal == null) {
+            refusal = timeInForce == TimeInForce.FillOrKill
+                    ? checkFillOrKill(ticket, price, request)
+                    : checkPostOnly(side, price, timeInForce);
+        }
+        if (refusal != null) {
+            return refusal;
+        }
+
+        ticket.create(price);
+        footprint.countOrder(mayRest, mayBringBalance(side));
+        ticket.order.setOrigin(ticket.session.id(), clientOrderId, timeInForce, request.selfTradeRule());
+        ticket.order.setConditions(reduceOnly, request.displayQuantity());
+        risk.reserve(ticket, quantity, reservedMark, hold);
         responses.accepted(ticket);
         matching.match(ticket);
         return null;
@@ -94,7 +106,7 @@ public final class OrderEntry {
         }
         Order order = ticket.order;
         long price = request.price();
-        RejectReason refusal = checkReplacement(ticket.instrument(), order, price, request.quantity());
+        RejectReason refusal = checkReplacement(ticket.side(), order, price, request.quantity());
         if (refusal != null) {
             return refusal;
         }
@@ -128,11 +140,12 @@ public final class OrderEntry {
     private RejectReason amend(Ticket ticket, long clientOrderId, long price, long open) {
         Order order = ticket.order;
         long openBefore = order.open();
-        Side side = order.side();
+        long reservedMark = Risk.reservedMark(ticket, price, true);
+        long hold = Risk.hold(ticket.side(), price, reservedMark, open);
         risk.setOpen(ticket, 0); // Risk judges the new order as if the old one were gone.
-        RejectReason refusal = risk.check(ticket, side, price, open, order.isReduceOnly(), true);
+        RejectReason refusal = risk.check(ticket, price, open, hold, order.isReduceOnly(), true);
         if (refusal == null) {
-            refusal = checkPostOnly(ticket.instrument(), side, price, order.timeInForce());
+            refusal = checkPostOnly(ticket.side(), price, order.timeInForce());
         }
         if (refusal != null) {
             risk.setOpen(ticket, openBefore);
@@ -140,7 +153,7 @@ public final class OrderEntry {
         }
         cancels.withdraw(ticket, order.shown());
         order.setPrice(price);
-        risk.reserve(ticket, open);
+        risk.reserve(ticket, open, reservedMark, hold);
         responses.replaced(ticket, clientOrderId, false);
         matching.match(ticket);
         return null;
@@ -151,25 +164,24 @@ public final class OrderEntry {
     }
 
     /** A closing order stays near the mark, so that any healthy account can afford it. */
-    private static long marketPrice(Ticket ticket, Side side, long quantity) {
+    private static long marketPrice(Ticket ticket, long quantity) {
         Instrument instrument = ticket.instrument();
+        BookSide side = ticket.side();
         return instrument.isPerpetual() && Risk.isClosing(ticket.position, side, quantity)
-                ? instrument.edge(side, Math.min(instrument.bandBps(), instrument.maintenanceMarginBps() / 2))
-                : instrument.bandEdge(side);
+                ? side.edge(Math.min(instrument.bandBps(), instrument.maintenanceMarginBps() / 2))
+                : side.bandEdge();
     }
 
     /** The price that a market order would meet first, or the reference price if it would meet none. */
-    private long firstPrice(Instrument instrument, Side side, long limit) {
-        return books.crosses(instrument, side, limit)
-                ? instrument.bestPrice(Sides.opposite(side))
-                : instrument.referencePrice();
+    private static long firstPrice(BookSide side, long limit) {
+        return side.crosses(limit) ? side.opposite().bestPrice() : side.instrument.referencePrice();
     }
 
     private static RejectReason checkFields(Instrument instrument, OrderRequest request) {
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
         }
-        if (instrument.status() != InstrumentStatus.Open) {
+        if (!instrument.isOpen()) {
             return RejectReason.InstrumentNotOpen;
         }
         boolean valid = Input.isValid(request.side(), Side.SBE_UNKNOWN)
@@ -186,53 +198,45 @@ public final class OrderEntry {
         return instrument.rules().allowsDisplay(request.displayQuantity()) ? null : RejectReason.FeatureNotActive;
     }
 
-    private RejectReason checkOrder(Ticket ticket, Side side, long price, OrderRequest request) {
+    /** All that comes before risk. */
+    private RejectReason checkOrder(
+            Ticket ticket, long price, OrderRequest request, boolean reduceOnly, boolean mayRest) {
         Instrument instrument = ticket.instrument();
+        BookSide side = ticket.side();
         Account account = ticket.account;
         long quantity = request.quantity();
-        boolean reduceOnly = request.reduceOnly() == Flag.Yes;
-        TimeInForce timeInForce = request.timeInForce();
-        boolean mayRest = Matching.mayRest(timeInForce);
+        long display = request.displayQuantity();
+        long priceForMinimum = request.orderType() == OrderType.Market ? firstPrice(side, price) : price;
 
-        long priceForMinimum = request.orderType() == OrderType.Market ? firstPrice(instrument, side, price) : price;
-        RejectReason refusal = checkTerms(instrument, side, price, priceForMinimum, quantity, reduceOnly, mayRest);
+        RejectReason refusal = checkTerms(side, price, priceForMinimum, quantity, reduceOnly, mayRest);
         if (refusal == null) {
+            boolean hasRoom = display == 0 || account.icebergs() < account.maxIcebergs();
             refusal = instrument
                     .rules()
-                    .checkNewDisplay(
-                            request.displayQuantity(),
-                            quantity,
-                            instrument.lotSize(),
-                            mayRest,
-                            request.displayQuantity() == 0 || account.icebergs() < account.maxIcebergs(),
-                            openOrders.icebergs());
+                    .checkNewDisplay(display, quantity, instrument.lotSize(), mayRest, hasRoom, openOrders.icebergs());
         }
         if (refusal == null) {
-            refusal = checkSlice(instrument, price, request.displayQuantity());
+            refusal = checkSlice(instrument, price, display);
         }
         if (refusal == null && mayRest) {
             refusal = checkRoom(account, instrument, reduceOnly);
         }
-        boolean newHolding = instrument.isPerpetual() ? !ticket.position.exists() : mayBringBalance(instrument, side);
-        if (refusal == null && !footprint.fitsOrder(isLarge(account), mayRest, newHolding)) {
-            refusal = RejectReason.VenueFull;
-        }
-        if (refusal == null) {
-            refusal = risk.check(ticket, side, price, quantity, reduceOnly, mayRest);
-        }
-        if (refusal == null) {
-            refusal = checkPostOnly(instrument, side, price, timeInForce);
-        }
-        if (refusal == null && timeInForce == TimeInForce.FillOrKill) {
-            boolean cutShort = matching.cutsShort(account.id());
-            int most = Matching.mostMeetings(cutShort);
-            if (!fillOrKill.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule(), most)) {
-                matching.charge(ticket, fillOrKill.meetings());
-                refusal =
-                        cutShort && fillOrKill.meetings() == most ? RejectReason.RateLimit : RejectReason.WouldNotFill;
-            }
+        if (refusal == null && footprint.mayGrow()) {
+            boolean newHolding = instrument.isPerpetual() ? !ticket.position.exists() : mayBringBalance(side);
+            refusal = footprint.fitsOrder(isLarge(account), mayRest, newHolding) ? null : RejectReason.VenueFull;
         }
         return refusal;
+    }
+
+    private RejectReason checkFillOrKill(Ticket ticket, long price, OrderRequest request) {
+        int account = ticket.account.id();
+        boolean cutShort = matching.cutsShort(account);
+        int most = Matching.mostMeetings(cutShort);
+        if (fillOrKill.wouldFill(ticket.side(), account, price, request.quantity(), request.selfTradeRule(), most)) {
+            return null;
+        }
+        matching.charge(ticket, fillOrKill.meetings());
+        return cutShort && fillOrKill.meetings() == most ? RejectReason.RateLimit : RejectReason.WouldNotFill;
     }
 
     private RejectReason checkRoom(Account account, Instrument instrument, boolean reduceOnly) {
@@ -246,19 +250,20 @@ public final class OrderEntry {
     }
 
     /** Whether the account has that balance already is not asked, since that would cost a cache miss. */
-    private static boolean mayBringBalance(Instrument instrument, Side side) {
-        return instrument.heldAsset(Sides.opposite(side)) != Assets.MARGIN_ASSET;
+    private static boolean mayBringBalance(BookSide side) {
+        return side.opposite().heldAsset() != Assets.MARGIN_ASSET;
     }
 
     private static boolean isLarge(Account account) {
         return account.openOrders() >= ORDERS_OF_A_LARGE_ACCOUNT;
     }
 
-    private RejectReason checkReplacement(Instrument instrument, Order order, long price, long total) {
-        if (instrument.status() != InstrumentStatus.Open) {
+    private RejectReason checkReplacement(BookSide side, Order order, long price, long total) {
+        Instrument instrument = side.instrument;
+        if (!instrument.isOpen()) {
             return RejectReason.InstrumentNotOpen;
         }
-        RejectReason refusal = checkTerms(instrument, order.side(), price, price, total, order.isReduceOnly(), true);
+        RejectReason refusal = checkTerms(side, price, price, total, order.isReduceOnly(), true);
         if (refusal == null) {
             refusal = instrument.rules().checkReplacedDisplay(order.display(), total);
         }
@@ -273,13 +278,8 @@ public final class OrderEntry {
     }
 
     private static RejectReason checkTerms(
-            Instrument instrument,
-            Side side,
-            long price,
-            long priceForMinimum,
-            long quantity,
-            boolean reduceOnly,
-            boolean mayRest) {
+            BookSide side, long price, long priceForMinimum, long quantity, boolean reduceOnly, boolean mayRest) {
+        Instrument instrument = side.instrument;
         if (price <= 0 || price > instrument.maxPrice() || price % instrument.tickSize() != 0) {
             return RejectReason.InvalidPrice;
         }
@@ -294,12 +294,10 @@ public final class OrderEntry {
         if (notional > instrument.maxNotional() && !reduceOnly) {
             return RejectReason.NotionalTooLarge;
         }
-        return Sides.reaches(side, instrument.bandEdge(side), price) ? null : RejectReason.OutsidePriceBand;
+        return side.reaches(side.bandEdge(), price) ? null : RejectReason.OutsidePriceBand;
     }
 
-    private RejectReason checkPostOnly(Instrument instrument, Side side, long price, TimeInForce timeInForce) {
-        return timeInForce == TimeInForce.PostOnly && books.crosses(instrument, side, price)
-                ? RejectReason.WouldTake
-                : null;
+    private static RejectReason checkPostOnly(BookSide side, long price, TimeInForce timeInForce) {
+        return side.crosses(price) && timeInForce == TimeInForce.PostOnly ? RejectReason.WouldTake : null;
     }
 }

@@ -18,7 +18,7 @@ public record Trading(
         Risk risk = new Risk(state, margin);
         AccountUpdates updates = new AccountUpdates(state, output);
         Shortfalls shortfalls = new Shortfalls(state, updates);
-        Settlement settlement = new Settlement(state, margin, risk, shortfalls, updates, output);
+        Settlement settlement = new Settlement(state, margin, shortfalls, updates, output);
         Cancels cancels = new Cancels(state, risk, output);
         MassCancels massCancels = new MassCancels(state, cancels, output.responses());
         Matching matching = new Matching(state, settlement, cancels, output.feed());

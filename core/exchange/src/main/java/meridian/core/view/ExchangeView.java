@@ -302,7 +302,7 @@ public abstract class ExchangeView {
     public final List<LevelView> levels(int instrumentId, Side side, int maxLevels) {
         Instrument instrument = state.instruments.find(instrumentId);
         List<LevelView> levels = new ArrayList<>();
-        int row = instrument == null ? NONE : state.books.first(instrument, side);
+        int row = instrument == null ? NONE : state.books.first(instrument.side(side));
         for (; row != NONE && levels.size() < maxLevels; row = state.books.firstBehindLevelOf(first)) {
             levels.add(new LevelView(first.moveTo(row).price(), state.books.levelQuantity(first)));
         }

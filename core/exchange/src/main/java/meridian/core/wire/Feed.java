@@ -1,40 +1,32 @@
 package meridian.core.wire;
 
-import meridian.core.state.Execution;
+import static meridian.core.wire.Transcript.head;
+
+import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
-import meridian.core.state.State;
-import meridian.core.state.Venue;
+import meridian.core.state.Sides;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
 import meridian.protocol.sbe.BookOrderReducedEncoder;
 import meridian.protocol.sbe.BookTradeEncoder;
 import meridian.protocol.sbe.InstrumentUpdateEncoder;
-import meridian.protocol.sbe.Side;
 
 /** What the market is told. */
 public final class Feed {
     /** The order ID of a trade in something that was never shown, which leaves the book as it is. */
     public static final long NO_ORDER = 0;
 
-    private final Venue venue;
+    private final Transcript transcript;
     private final Outlet<InstrumentUpdateEncoder> updated;
-    private final Outlet<BookOrderAddedEncoder> added;
-    private final Outlet<BookOrderReducedEncoder> reduced;
-    private final Outlet<BookTradeEncoder> traded;
 
-    Feed(State state, Outlets outlets) {
-        venue = state.venue;
+    Feed(Outlets outlets) {
+        transcript = outlets.transcript();
         updated = outlets.open(new InstrumentUpdateEncoder()::wrapAndApplyHeader, InstrumentUpdateEncoder.BLOCK_LENGTH);
-        added = outlets.open(new BookOrderAddedEncoder()::wrapAndApplyHeader, BookOrderAddedEncoder.BLOCK_LENGTH);
-        reduced = outlets.open(new BookOrderReducedEncoder()::wrapAndApplyHeader, BookOrderReducedEncoder.BLOCK_LENGTH);
-        traded = outlets.open(new BookTradeEncoder()::wrapAndApplyHeader, BookTradeEncoder.BLOCK_LENGTH);
     }
 
     public void updated(Instrument instrument) {
         long number = instrument.nextFeedNumber();
         updated.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
                 .instrumentId((short) instrument.id())
                 .number(number)
                 .status(instrument.status())
@@ -46,39 +38,22 @@ public final class Feed {
     }
 
     public void added(Instrument instrument, Order order, long levelQuantity) {
-        long number = instrument.nextFeedNumber();
-        added.begin(instrument.id(), number)
-                .int16(BookOrderAddedEncoder.instrumentIdEncodingOffset(), instrument.id())
-                .int64(BookOrderAddedEncoder.numberEncodingOffset(), number)
-                .int64(BookOrderAddedEncoder.orderIdEncodingOffset(), order.id())
-                .int8(BookOrderAddedEncoder.sideEncodingOffset(), order.side().value())
-                .int64(BookOrderAddedEncoder.priceEncodingOffset(), order.price())
-                .int64(BookOrderAddedEncoder.quantityEncodingOffset(), order.shown())
-                .int64(BookOrderAddedEncoder.levelQuantityEncodingOffset(), levelQuantity);
+        long head = head(Transcript.ADDED, order.sideCode(), order.instrument(), 0);
+        transcript.add(
+                BookOrderAddedEncoder.BLOCK_LENGTH, head, instrument.nextFeedNumber(), order.id(), order.price());
+        transcript.and(order.shown(), levelQuantity);
     }
 
     public void reduced(Instrument instrument, Order order, long quantity, long levelQuantity) {
-        long number = instrument.nextFeedNumber();
-        reduced.begin(instrument.id(), number)
-                .int16(BookOrderReducedEncoder.instrumentIdEncodingOffset(), instrument.id())
-                .int64(BookOrderReducedEncoder.numberEncodingOffset(), number)
-                .int64(BookOrderReducedEncoder.orderIdEncodingOffset(), order.id())
-                .int8(BookOrderReducedEncoder.sideEncodingOffset(), order.side().value())
-                .int64(BookOrderReducedEncoder.priceEncodingOffset(), order.price())
-                .int64(BookOrderReducedEncoder.quantityEncodingOffset(), quantity)
-                .int64(BookOrderReducedEncoder.levelQuantityEncodingOffset(), levelQuantity);
+        long head = head(Transcript.REDUCED, order.sideCode(), order.instrument(), 0);
+        transcript.add(
+                BookOrderReducedEncoder.BLOCK_LENGTH, head, instrument.nextFeedNumber(), order.id(), order.price());
+        transcript.and(quantity, levelQuantity);
     }
 
-    public void traded(Instrument instrument, Execution execution, long orderId, Side side, long levelQuantity) {
-        long number = instrument.nextFeedNumber();
-        traded.begin(instrument.id(), number)
-                .int16(BookTradeEncoder.instrumentIdEncodingOffset(), instrument.id())
-                .int64(BookTradeEncoder.numberEncodingOffset(), number)
-                .int64(BookTradeEncoder.orderIdEncodingOffset(), orderId)
-                .int8(BookTradeEncoder.sideEncodingOffset(), side.value())
-                .int64(BookTradeEncoder.priceEncodingOffset(), execution.price())
-                .int64(BookTradeEncoder.quantityEncodingOffset(), execution.quantity())
-                .int64(BookTradeEncoder.levelQuantityEncodingOffset(), levelQuantity)
-                .int64(BookTradeEncoder.executionIdEncodingOffset(), execution.id());
+    /** For the latest {@link Responses#executed execution}. */
+    public void traded(BookSide maker, long orderId, long levelQuantity) {
+        long head = head(Transcript.TRADED, Sides.code(maker.sells()), maker.instrument.id(), 0);
+        transcript.add(BookTradeEncoder.BLOCK_LENGTH, head, maker.instrument.nextFeedNumber(), orderId, levelQuantity);
     }
 }

@@ -23,13 +23,17 @@ public final class Input {
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
     private final Request header = bindRequest(Request::new);
     private final Version version;
+    private int activeVersion;
     private int blockLength;
+    private int templateId;
+    private boolean wellFramed;
 
     /** How much of the block the active version has. What only later ones have means the same as it does to an older binary. */
     private int activeLength;
 
     public Input(Version version) {
         this.version = version;
+        version.follow(() -> activeVersion = version.active());
     }
 
     public void load(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
@@ -37,17 +41,17 @@ public final class Input {
         Request.copy(payload, offset, length, bytes, HEADER);
         blockLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
         activeLength = version.blockLength(header.templateId());
+        templateId = activeLength == ClusterVersions.ABSENT ? 0 : header.templateId();
+        wellFramed = header.blockLength() == blockLength && header.schemaId() == MessageHeaderDecoder.SCHEMA_ID;
     }
 
-    /** The record's number and time need no place here, since they are in the state hash. */
-    public void begin(Transcript transcript) {
-        transcript.beginRecord(bytes, BLOCK + blockLength);
+    /** The record's number and time are not hashed with it, since they are in the state hash. */
+    public void begin(Transcript transcript, long sequence, long timeNanos) {
+        transcript.beginRecord(sequence, timeNanos, activeVersion, bytes, BLOCK + blockLength);
     }
 
     public boolean isWellFramed() {
-        return blockLength >= 0
-                && header.schemaId() == MessageHeaderDecoder.SCHEMA_ID
-                && header.blockLength() == blockLength;
+        return wellFramed;
     }
 
     public int length() {
@@ -56,12 +60,17 @@ public final class Input {
 
     /** Means nothing unless the record is well framed. It is 0, which no message has, if the active version lacks the template. */
     public int templateId() {
-        return activeLength == ClusterVersions.ABSENT ? 0 : header.templateId();
+        return templateId;
     }
 
     /** Whether this is a message of that template whose block has at least that many bytes. */
     public boolean isWhole(int templateId, int length) {
         return isWellFramed() && templateId() == templateId && holds(length);
+    }
+
+    /** Whether the block is well framed, and has exactly that many bytes, all of which the active version knows. */
+    public boolean isExactly(int length) {
+        return wellFramed && blockLength == length && activeLength >= length;
     }
 
     /** Is 0 for a request that has none. */

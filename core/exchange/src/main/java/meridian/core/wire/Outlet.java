@@ -12,8 +12,8 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * One kind of output. Each message has the header and the fields of the active cluster version, so the binary's own schema changes no byte.
- * The frequent kinds are written straight into the transcript, after {@link #begin}. The rest are made by the encoder, and then {@link #send sent}.
+ * One kind of output that is too rare to have an event of its own. It is made by the encoder, and then {@link #send sent} whole.
+ * It has the header and the fields of the active cluster version, so the binary's own schema changes no byte.
  */
 final class Outlet<E> {
     private static final int BLOCK = MessageHeaderEncoder.ENCODED_LENGTH;
@@ -27,41 +27,35 @@ final class Outlet<E> {
     private final UnsafeBuffer buffer;
     private final int fullLength;
 
-    /** Is 0 while the active version lacks this kind. */
-    private long header;
+    /** Is negative while the active version lacks this kind. */
+    private int blockLength;
 
     @FunctionalInterface
     interface Wrap<E> {
         E wrap(MutableDirectBuffer buffer, int offset, MessageHeaderEncoder header);
     }
 
-    Outlet(Channel channel, Transcript transcript, State state, Wrap<E> wrap, int blockLength) {
+    Outlet(Channel channel, Transcript transcript, State state, Wrap<E> wrap, int fullLength) {
         this.channel = channel.ordinal();
         this.transcript = transcript;
         this.venue = state.venue;
-        this.fullLength = blockLength;
-        this.bytes = new byte[BLOCK + blockLength];
+        this.fullLength = fullLength;
+        this.bytes = new byte[BLOCK + fullLength];
         this.buffer = new UnsafeBuffer(bytes);
         this.encoder = wrap.wrap(buffer, 0, new MessageHeaderEncoder());
         state.version.follow(() -> conformTo(state.version));
     }
 
     private void conformTo(Version version) {
-        int blockLength = Math.min(fullLength, version.blockLength(Envelope.templateId(buffer, 0)));
+        blockLength = Math.min(fullLength, version.blockLength(Envelope.templateId(buffer, 0)));
         new MessageHeaderEncoder().wrap(buffer, 0).blockLength(blockLength).version(version.active());
-        header = blockLength < 0 ? 0 : Bytes.int64(bytes, 0);
     }
 
-    /** Writes the record's number and time, with which every output begins. The caller must write all the other fields. */
-    Transcript begin(int key, long number) {
-        invariant(header != 0, "the active version has every output that is sent");
-        return transcript
-                .beginOutput(channel, key, number, header, fullLength)
-                .int64(0, venue.sequence())
-                .int64(Long.BYTES, venue.nowNanos());
-    }
-
+    /** It writes the record's number and time, with which every output begins. */
     void send(int key, long number) {
-        begin(key, number).block(bytes, BLOCK, fullLength);
+        invariant(blockLength >= 0, "the active version has every output that is sent");
+        Bytes.putInt64(bytes, BLOCK, venue.sequence());
+        Bytes.putInt64(bytes, BLOCK + Long.BYTES, venue.nowNanos());
+        transcript.addMessage(channel, key, number, bytes, BLOCK + blockLength);
     }
 }

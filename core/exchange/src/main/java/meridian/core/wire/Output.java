@@ -7,8 +7,9 @@ import meridian.protocol.Channel;
 public record Output(Responses responses, Feed feed, ClearingReports clearing) {
     public Output(State state, Transcript transcript) {
         this(
-                new Responses(state, new Outlets(Channel.RESPONSE, transcript, state)),
-                new Feed(state, new Outlets(Channel.FEED, transcript, state)),
+                new Responses(new Outlets(Channel.RESPONSE, transcript, state)),
+                new Feed(new Outlets(Channel.FEED, transcript, state)),
                 new ClearingReports(state, new Outlets(Channel.CLEARING, transcript, state)));
+        state.version.follow(() -> transcript.changeVersion(state.version.active()));
     }
 }

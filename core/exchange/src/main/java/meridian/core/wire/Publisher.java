@@ -3,10 +3,11 @@ package meridian.core.wire;
 import meridian.core.ChainListener;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
+import meridian.protocol.version.ClusterVersions;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Hands on the outputs in each {@link Transcript}, and extends the hash chain. It reads no state, so any one thread at a time may run it.
+ * Encodes and hands on the outputs in each {@link Transcript}, and extends the hash chain. It reads no state, so any one thread at a time may run it.
  *
  * <p>A record's chain value covers the previous value, the record, its outputs and the state after it. The outputs are summed:
  * each names its own stream and number, and the order between streams is not part of the rules.
@@ -15,10 +16,15 @@ public final class Publisher {
     private static final Channel[] CHANNELS = Channel.values();
 
     private final OutputHandler handler;
-    private final UnsafeBuffer messages = new UnsafeBuffer();
+    private final Draft draft = new Draft();
+    private final UnsafeBuffer messages = new UnsafeBuffer(draft.bytes);
+    private final Encoder encoder;
+    private long outputsHash;
+
     private long chain;
 
-    public Publisher(long chain, OutputHandler handler) {
+    public Publisher(ClusterVersions known, long chain, OutputHandler handler) {
+        this.encoder = new Encoder(known, draft);
         this.chain = chain;
         this.handler = handler;
     }
@@ -29,35 +35,37 @@ public final class Publisher {
 
     /** Empties the transcript. */
     public void publish(Transcript transcript, ChainListener listener) {
-        byte[] bytes = transcript.bytes;
         int end = transcript.whole;
         transcript.whole = 0;
-        messages.wrap(bytes);
-        long contents = 0;
+        outputsHash = 0;
+        // In two passes, since a processor stalls on a word that it has only just written in pieces.
         for (int at = 0; at < end; ) {
-            long head = Bytes.int64(bytes, at);
-            int kind = (int) head;
-            int upperHalf = (int) (head >>> Integer.SIZE);
-            long number = Bytes.int64(bytes, at + Transcript.NUMBER);
-            if (kind >= 0) {
-                int length = Transcript.BLOCK + (char) Bytes.int16(bytes, at + Transcript.MESSAGE);
-                contents += Rapidhash.of(bytes, at, length);
-                handler.onOutput(
-                        CHANNELS[kind],
-                        upperHalf,
-                        number,
-                        messages,
-                        at + Transcript.MESSAGE,
-                        length - Transcript.MESSAGE);
-                at += Transcript.inWholeWords(length);
-            } else if (kind == Transcript.INPUT) {
-                contents = Rapidhash.of(bytes, at + Long.BYTES, upperHalf);
-                at += Transcript.inWholeWords(Long.BYTES + upperHalf);
-            } else {
+            at = encoder.encode(transcript.bytes, at, end);
+            handOn(listener);
+        }
+    }
+
+    private void handOn(ChainListener listener) {
+        byte[] bytes = draft.bytes;
+        int end = draft.end;
+        draft.end = 0;
+        for (int at = 0; at < end; ) {
+            long stream = Bytes.int64(bytes, at);
+            long number = Bytes.int64(bytes, at + Draft.NUMBER);
+            if ((int) stream == Draft.END) {
+                long contents = Bytes.int64(bytes, at + Draft.INPUT_HASH) + outputsHash;
                 chain = Rapidhash.LIBRARY.hashLongLongLongToLong(
-                        chain, contents, Bytes.int64(bytes, at + Transcript.STATE_HASH));
+                        chain, contents, Bytes.int64(bytes, at + Draft.STATE_HASH));
+                outputsHash = 0;
                 listener.onChain(number, chain);
-                at += Transcript.END_BYTES;
+                at += Draft.END_BYTES;
+            } else {
+                int length = Draft.BLOCK + (char) Bytes.int16(bytes, at + Draft.MESSAGE);
+                outputsHash += Rapidhash.of(bytes, at, length);
+                int key = (int) (stream >>> Integer.SIZE);
+                handler.onOutput(
+                        CHANNELS[(int) stream], key, number, messages, at + Draft.MESSAGE, length - Draft.MESSAGE);
+                at += Transcript.inWholeWords(length);
             }
         }
     }

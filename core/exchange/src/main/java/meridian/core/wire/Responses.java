@@ -1,12 +1,13 @@
 package meridian.core.wire;
 
+import static meridian.core.wire.Transcript.head;
+
 import meridian.core.state.Execution;
 import meridian.core.state.FillAmounts;
+import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Session;
-import meridian.core.state.State;
 import meridian.core.state.Ticket;
-import meridian.core.state.Venue;
 import meridian.protocol.sbe.BalanceChangedEncoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
@@ -31,14 +32,11 @@ public final class Responses {
     /** The client order ID on a response that is no request's outcome. */
     public static final long UNSOLICITED = 0;
 
-    private final Venue venue;
+    static final int LIQUIDITY_BITS = 4;
+
+    private final Transcript transcript;
     private final Outlet<LoggedInEncoder> loggedIn;
     private final Outlet<LoggedOutEncoder> loggedOut;
-    private final Outlet<RejectedEncoder> rejected;
-    private final Outlet<OrderAcceptedEncoder> accepted;
-    private final Outlet<OrderFilledEncoder> filled;
-    private final Outlet<OrderCancelledEncoder> cancelled;
-    private final Outlet<OrderReplacedEncoder> replaced;
     private final Outlet<MassCancelledEncoder> massCancelled;
     private final Outlet<DoneEncoder> done;
     private final Outlet<LiquidatedEncoder> liquidated;
@@ -46,15 +44,10 @@ public final class Responses {
     private final Outlet<PositionChangedEncoder> positionChanged;
     private final Outlet<StatementStartEncoder> statementStart;
 
-    Responses(State state, Outlets outlets) {
-        venue = state.venue;
+    Responses(Outlets outlets) {
+        transcript = outlets.transcript();
         loggedIn = outlets.open(new LoggedInEncoder()::wrapAndApplyHeader, LoggedInEncoder.BLOCK_LENGTH);
         loggedOut = outlets.open(new LoggedOutEncoder()::wrapAndApplyHeader, LoggedOutEncoder.BLOCK_LENGTH);
-        rejected = outlets.open(new RejectedEncoder()::wrapAndApplyHeader, RejectedEncoder.BLOCK_LENGTH);
-        accepted = outlets.open(new OrderAcceptedEncoder()::wrapAndApplyHeader, OrderAcceptedEncoder.BLOCK_LENGTH);
-        filled = outlets.open(new OrderFilledEncoder()::wrapAndApplyHeader, OrderFilledEncoder.BLOCK_LENGTH);
-        cancelled = outlets.open(new OrderCancelledEncoder()::wrapAndApplyHeader, OrderCancelledEncoder.BLOCK_LENGTH);
-        replaced = outlets.open(new OrderReplacedEncoder()::wrapAndApplyHeader, OrderReplacedEncoder.BLOCK_LENGTH);
         massCancelled = outlets.open(new MassCancelledEncoder()::wrapAndApplyHeader, MassCancelledEncoder.BLOCK_LENGTH);
         done = outlets.open(new DoneEncoder()::wrapAndApplyHeader, DoneEncoder.BLOCK_LENGTH);
         liquidated = outlets.open(new LiquidatedEncoder()::wrapAndApplyHeader, LiquidatedEncoder.BLOCK_LENGTH);
@@ -68,8 +61,6 @@ public final class Responses {
 
     public void loggedIn(Session session, int epoch, long token) {
         loggedIn.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
                 .nextClientOrderId(session.nextClientOrderId())
                 .accountId(session.account())
                 .epoch(epoch)
@@ -78,80 +69,78 @@ public final class Responses {
     }
 
     public void loggedOut(Session session, int epoch) {
-        loggedOut.encoder.sequence(venue.sequence()).time(venue.nowNanos()).epoch(epoch);
+        loggedOut.encoder.epoch(epoch);
         send(loggedOut, session);
     }
 
     public void rejected(Session session, long clientOrderId, RejectReason reason, long detail) {
-        rejected.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .clientOrderId(clientOrderId)
-                .reason(reason)
-                .detail(detail);
-        send(rejected, session);
+        long head = head(Transcript.REJECTED, reason.value(), session.id(), 0);
+        transcript.add(RejectedEncoder.BLOCK_LENGTH, head, session.nextResponseNumber(), clientOrderId, detail);
     }
 
     public void accepted(Ticket ticket) {
         Order order = ticket.order;
-        begin(accepted, ticket.session)
-                .int64(OrderAcceptedEncoder.clientOrderIdEncodingOffset(), order.orderRef())
-                .int16(OrderAcceptedEncoder.instrumentIdEncodingOffset(), order.instrument())
-                .int8(OrderAcceptedEncoder.sideEncodingOffset(), order.side().value())
-                .int64(OrderAcceptedEncoder.priceEncodingOffset(), order.price())
-                .int64(OrderAcceptedEncoder.quantityEncodingOffset(), order.open());
+        long head = head(Transcript.ACCEPTED, order.sideCode(), ticket.session.id(), order.instrument());
+        transcript.add(
+                OrderAcceptedEncoder.BLOCK_LENGTH,
+                head,
+                ticket.session.nextResponseNumber(),
+                order.orderRef(),
+                order.price());
+        transcript.and(order.open());
     }
 
-    public void filled(Session session, Order order, Execution execution, Liquidity liquidity, FillAmounts amounts) {
-        begin(filled, session)
-                .int64(OrderFilledEncoder.clientOrderIdEncodingOffset(), UNSOLICITED)
-                .int64(OrderFilledEncoder.orderRefEncodingOffset(), order.orderRef())
-                .int64(OrderFilledEncoder.executionIdEncodingOffset(), execution.id())
-                .int16(OrderFilledEncoder.instrumentIdEncodingOffset(), order.instrument())
-                .int8(OrderFilledEncoder.sideEncodingOffset(), order.side().value())
-                .int8(OrderFilledEncoder.liquidityEncodingOffset(), liquidity.value())
-                .int64(OrderFilledEncoder.priceEncodingOffset(), execution.price())
-                .int64(OrderFilledEncoder.quantityEncodingOffset(), execution.quantity())
-                .int64(OrderFilledEncoder.openQuantityEncodingOffset(), order.open())
-                .int64(OrderFilledEncoder.feeEncodingOffset(), amounts.fee)
-                .int64(OrderFilledEncoder.proceedsEncodingOffset(), amounts.proceeds)
-                .int64(OrderFilledEncoder.fundingEncodingOffset(), amounts.funding)
-                .int64(OrderFilledEncoder.balanceEncodingOffset(), amounts.balance);
+    /** Must come before the execution's trade and fills, which do not repeat its terms. */
+    public void executed(Instrument instrument, Execution execution) {
+        long head = head(Transcript.EXECUTION, 0, instrument.id(), 0);
+        transcript.add(0, head, execution.id(), execution.price(), execution.quantity());
+    }
+
+    public void filled(Ticket ticket, Liquidity liquidity, FillAmounts amounts) {
+        Order order = ticket.order;
+        int terms = order.sideCode() << LIQUIDITY_BITS | liquidity.value();
+        long head = head(Transcript.FILLED, terms, ticket.session.id(), order.account());
+        transcript.add(
+                OrderFilledEncoder.BLOCK_LENGTH,
+                head,
+                ticket.session.nextResponseNumber(),
+                order.orderRef(),
+                order.open());
+        transcript.and(amounts.fee, amounts.proceeds);
+        transcript.and(amounts.funding, amounts.balance);
     }
 
     public void cancelled(Ticket ticket, long clientOrderId, CancelReason reason) {
-        Order order = ticket.order;
-        begin(cancelled, ticket.session)
-                .int64(OrderCancelledEncoder.clientOrderIdEncodingOffset(), clientOrderId)
-                .int64(OrderCancelledEncoder.orderRefEncodingOffset(), order.orderRef())
-                .int64(OrderCancelledEncoder.quantityEncodingOffset(), order.open())
-                .int8(OrderCancelledEncoder.reasonEncodingOffset(), reason.value());
+        long head = head(Transcript.CANCELLED, reason.value(), ticket.session.id(), 0);
+        transcript.add(
+                OrderCancelledEncoder.BLOCK_LENGTH,
+                head,
+                ticket.session.nextResponseNumber(),
+                clientOrderId,
+                ticket.order.orderRef());
+        transcript.and(ticket.order.open());
     }
 
     public void replaced(Ticket ticket, long clientOrderId, boolean keptPlace) {
         Order order = ticket.order;
-        begin(replaced, ticket.session)
-                .int64(OrderReplacedEncoder.clientOrderIdEncodingOffset(), clientOrderId)
-                .int64(OrderReplacedEncoder.orderRefEncodingOffset(), order.orderRef())
-                .int64(OrderReplacedEncoder.priceEncodingOffset(), order.price())
-                .int64(OrderReplacedEncoder.quantityEncodingOffset(), order.filled() + order.open())
-                .int64(OrderReplacedEncoder.openQuantityEncodingOffset(), order.open())
-                .int8(OrderReplacedEncoder.keptPlaceEncodingOffset(), (keptPlace ? Flag.Yes : Flag.No).value());
+        long head = head(Transcript.REPLACED, (keptPlace ? Flag.Yes : Flag.No).value(), ticket.session.id(), 0);
+        transcript.add(
+                OrderReplacedEncoder.BLOCK_LENGTH,
+                head,
+                ticket.session.nextResponseNumber(),
+                clientOrderId,
+                order.orderRef());
+        transcript.and(order.price(), order.filled() + order.open());
+        transcript.and(order.open());
     }
 
     public void massCancelled(Session session, long clientOrderId, int count, boolean unfinished) {
-        massCancelled
-                .encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .clientOrderId(clientOrderId)
-                .count(count)
-                .unfinished(unfinished ? Flag.Yes : Flag.No);
+        massCancelled.encoder.clientOrderId(clientOrderId).count(count).unfinished(unfinished ? Flag.Yes : Flag.No);
         send(massCancelled, session);
     }
 
     public void done(Session session, long clientOrderId) {
-        done.encoder.sequence(venue.sequence()).time(venue.nowNanos()).clientOrderId(clientOrderId);
+        done.encoder.clientOrderId(clientOrderId);
         send(done, session);
     }
 
@@ -159,8 +148,6 @@ public final class Responses {
             Session session, boolean copy, int instrument, long quantity, long penalty, long insurancePaid) {
         liquidated
                 .encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
                 .instrumentId((short) instrument)
                 .quantity(quantity)
                 .penalty(penalty)
@@ -173,8 +160,6 @@ public final class Responses {
             Session session, boolean copy, int asset, ChangeCause cause, long amount, long balance, long reference) {
         balanceChanged
                 .encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
                 .assetId((short) asset)
                 .cause(cause)
                 .isCopy(copy ? Flag.Yes : Flag.No)
@@ -187,8 +172,6 @@ public final class Responses {
     public void positionChanged(Session session, int instrument, ChangeCause cause, long change, long size) {
         positionChanged
                 .encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
                 .instrumentId((short) instrument)
                 .cause(cause)
                 .change(change)
@@ -197,20 +180,11 @@ public final class Responses {
     }
 
     public void statementStart(Session session, int balances, int positions) {
-        statementStart
-                .encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .balances((short) balances)
-                .positions((short) positions);
+        statementStart.encoder.balances((short) balances).positions((short) positions);
         send(statementStart, session);
     }
 
     private void send(Outlet<?> outlet, Session session) {
         outlet.send(session.id(), session.nextResponseNumber());
-    }
-
-    private static Transcript begin(Outlet<?> outlet, Session session) {
-        return outlet.begin(session.id(), session.nextResponseNumber());
     }
 }

@@ -4,24 +4,46 @@ import java.util.Arrays;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 
 /**
- * What the core has decided and not yet published. For each record it has an entry with the input, one for each output, and one
- * with the state hash. An entry begins with a word whose lower half is its kind, and fills whole words.
- *
- * <p>An output's kind is its channel, and the upper half is its key. Its number and its message follow, and the chain covers
- * exactly those bytes, so each output is written once and hashed where it lies.
+ * What the core has decided and not yet published, as <i>events</i> of a few whole words each. The {@link Encoder} makes messages of them.
+ * An event begins with a word that has its kind, a small field, a key and a wider field.
  */
 public final class Transcript {
-    /** The upper half is the length of what follows. */
-    static final int INPUT = -1;
+    /** Begins a record. Its number, its time and its input follow. The key is the input's length, and the wide field the active version. */
+    static final int INPUT = 0;
 
-    /** The record's number and the state hash follow. */
-    static final int END = -2;
+    /** Ends a record. The state hash follows. */
+    static final int END = 1;
 
-    static final int NUMBER = 8;
-    static final int MESSAGE = 16;
-    static final int STATE_HASH = 16;
-    static final int END_BYTES = 24;
-    static final int BLOCK = MESSAGE + MessageHeaderEncoder.ENCODED_LENGTH;
+    /** The active version has become the wide field. */
+    static final int VERSION = 2;
+
+    /** Its number and a whole message follow. The small field is the channel. */
+    static final int MESSAGE = 3;
+
+    // The rest are written by Responses, Feed and ClearingReports.
+    static final int ACCEPTED = 4;
+    static final int CANCELLED = 5;
+    static final int REPLACED = 6;
+    static final int REJECTED = 7;
+    static final int ADDED = 8;
+    static final int REDUCED = 9;
+    static final int EXECUTION = 10;
+    static final int TRADED = 11;
+    static final int FILLED = 12;
+    static final int CLEARED = 13;
+
+    static final int INPUT_AT = 3 * Long.BYTES;
+    static final int MESSAGE_AT = 2 * Long.BYTES;
+
+    /** What {@link Core#transcribedBytes} counts for a message, besides its block. */
+    static final int FRAME_BYTES = 2 * Long.BYTES + MessageHeaderEncoder.ENCODED_LENGTH;
+
+    private static final int SMALL_SHIFT = 4;
+    private static final int KEY_SHIFT = SMALL_SHIFT + Byte.SIZE;
+    private static final int SHORT_INPUT = Long.BYTES + Request.MAX_LENGTH;
+
+    /** No event but an input or a message is longer. There is always room for one, so its words need no checks. */
+    private static final int LONGEST_EVENT = 12 * Long.BYTES;
 
     byte[] bytes = new byte[4_096];
 
@@ -29,7 +51,7 @@ public final class Transcript {
     int whole;
 
     private int end;
-    private int block;
+    private long encodedBytes;
 
     /** Empties this one into another, which has been published. */
     public void moveTo(Transcript empty) {
@@ -38,82 +60,110 @@ public final class Transcript {
         empty.whole = whole;
         bytes = spare;
         whole = 0;
+        end = 0;
+    }
+
+    /** Of all that it has ever held, as messages. */
+    public long encodedBytes() {
+        return encodedBytes;
+    }
+
+    static long head(int kind, int small, int key, int wide) {
+        return kind | (long) small << SMALL_SHIFT | (long) key << KEY_SHIFT | (long) wide << Integer.SIZE;
+    }
+
+    static int kind(long head) {
+        return (int) head & (1 << SMALL_SHIFT) - 1;
+    }
+
+    static int small(long head) {
+        return (int) head >>> SMALL_SHIFT & 0xFF;
+    }
+
+    static int key(long head) {
+        return (int) head >>> KEY_SHIFT;
+    }
+
+    static int wide(long head) {
+        return (int) (head >>> Integer.SIZE);
     }
 
     /** It drops what a record that threw has left. The source must have room for the longest request. */
-    void beginRecord(byte[] input, int length) {
-        int shortLength = Long.BYTES + Request.MAX_LENGTH;
+    void beginRecord(long sequence, long timeNanos, int version, byte[] input, int length) {
         end = whole;
-        int at = append(Long.BYTES + length, Long.BYTES + Math.max(length, shortLength));
-        Bytes.putInt64(bytes, at, head(INPUT, length));
-        if (length <= shortLength) {
-            for (int place = 0; place < shortLength; place += Long.BYTES) {
-                Bytes.putInt64(bytes, at + Long.BYTES + place, Bytes.int64(input, place));
+        int at = append(INPUT_AT + inWholeWords(length), length + FRAME_BYTES);
+        byte[] to = bytes;
+        Bytes.putInt64(to, at, head(INPUT, 0, length, version));
+        Bytes.putInt64(to, at + 8L, sequence);
+        Bytes.putInt64(to, at + 16L, timeNanos);
+        if (length <= SHORT_INPUT) {
+            for (int place = 0; place < SHORT_INPUT; place += Long.BYTES) {
+                Bytes.putInt64(to, (long) at + INPUT_AT + place, Bytes.int64(input, place));
             }
         } else {
-            System.arraycopy(input, 0, bytes, at + Long.BYTES, length);
+            System.arraycopy(input, 0, to, at + INPUT_AT, length);
         }
     }
 
-    /** Returns the bytes that the record's entries take. */
-    public int endRecord(long sequence, long stateHash) {
-        int at = append(END_BYTES, END_BYTES);
-        Bytes.putInt64(bytes, at, head(END, 0));
-        Bytes.putInt64(bytes, at + NUMBER, sequence);
-        Bytes.putInt64(bytes, at + STATE_HASH, stateHash);
-        int length = end - whole;
+    public void endRecord(long stateHash) {
+        int at = append(2 * Long.BYTES, 0);
+        Bytes.putInt64(bytes, at, END);
+        Bytes.putInt64(bytes, at + 8L, stateHash);
         whole = end;
-        return length;
     }
 
-    /** The caller may write a block of the full length, of which only as much is kept as the header says. */
-    Transcript beginOutput(int channel, int key, long number, long header, int fullLength) {
-        int at = append(BLOCK + (char) header, BLOCK + fullLength);
-        Bytes.putInt64(bytes, at, head(channel, key));
-        Bytes.putInt64(bytes, at + NUMBER, number);
-        Bytes.putInt64(bytes, at + MESSAGE, header);
-        block = at + BLOCK;
-        return this;
+    void changeVersion(int version) {
+        int at = append(Long.BYTES, 0);
+        Bytes.putInt64(bytes, at, head(VERSION, 0, 0, version));
     }
 
-    Transcript int64(int blockOffset, long value) {
-        Bytes.putInt64(bytes, (long) block + blockOffset, value);
-        return this;
+    void addMessage(int channel, int key, long number, byte[] message, int length) {
+        int at = append(MESSAGE_AT + inWholeWords(length), MESSAGE_AT + length);
+        Bytes.putInt64(bytes, at, head(MESSAGE, channel, key, length));
+        Bytes.putInt64(bytes, at + 8L, number);
+        System.arraycopy(message, 0, bytes, at + MESSAGE_AT, length);
     }
 
-    Transcript int32(int blockOffset, int value) {
-        Bytes.putInt32(bytes, (long) block + blockOffset, value);
-        return this;
+    /** @param blockLength of the message that it stands for */
+    void add(int blockLength, long head, long first, long second, long third) {
+        long at = append(4 * Long.BYTES, FRAME_BYTES + blockLength);
+        byte[] to = bytes;
+        Bytes.putInt64(to, at, head);
+        Bytes.putInt64(to, at + 8, first);
+        Bytes.putInt64(to, at + 16, second);
+        Bytes.putInt64(to, at + 24, third);
     }
 
-    Transcript int16(int blockOffset, int value) {
-        Bytes.putInt16(bytes, (long) block + blockOffset, (short) value);
-        return this;
+    /** Lengthens the event that was added last. */
+    void and(long word) {
+        Bytes.putInt64(bytes, end, word);
+        end += Long.BYTES;
     }
 
-    Transcript int8(int blockOffset, int value) {
-        Bytes.putInt8(bytes, (long) block + blockOffset, (byte) value);
-        return this;
-    }
-
-    void block(byte[] source, int offset, int length) {
-        System.arraycopy(source, offset, bytes, block, length);
+    /** Likewise. */
+    void and(long first, long second) {
+        byte[] to = bytes;
+        long at = end;
+        Bytes.putInt64(to, at, first);
+        Bytes.putInt64(to, at + 8, second);
+        end += 2 * Long.BYTES;
     }
 
     static int inWholeWords(int length) {
         return (length + Long.BYTES - 1) & -Long.BYTES;
     }
 
-    private int append(int length, int room) {
+    private int append(int length, int encodedLength) {
         int at = end;
-        if (at + room > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.multiplyExact(2, at + room));
+        end = at + length;
+        encodedBytes += encodedLength;
+        if (end > bytes.length - LONGEST_EVENT) {
+            grow();
         }
-        end = at + inWholeWords(length);
         return at;
     }
 
-    private static long head(int kind, int upperHalf) {
-        return ((long) upperHalf << Integer.SIZE) | Integer.toUnsignedLong(kind);
+    private void grow() {
+        bytes = Arrays.copyOf(bytes, Math.multiplyExact(2, end + LONGEST_EVENT));
     }
 }
