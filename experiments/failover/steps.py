@@ -8,6 +8,6 @@ for began, fault in steps:
     if fault.startswith("FAULT:"):
         first: dict[str, int] = {}
         for time, step in steps:
-            if 0 <= time - began < 2500 and step != fault and (step != "output" or "applied" in first):
+            if 0 <= time - began < (9000 if fault == "FAULT:start" else 2000) and step != fault and (step != "output" or "applied" in first):
                 first.setdefault("synced2" if step == "synced" and step in first else step, time - began)
         print(fault[6:].lower(), *(f"{step} {time}" for step, time in first.items()))
