@@ -9,11 +9,8 @@ public enum Setting {
 
     // Sequencer
     ELECTION_TIMEOUT_MS(200, 50, 60_000, "A leader that is silent for this long is replaced"),
-    // Fewer, larger entries save the sequencers processor time. At peak, 700 took the median wait from 3.05 to 2.87 ms
-    // on one machine and from 6.0 to 5.7 ms on another. It is off because sequencers with processors of their own would
-    // only wait longer, which was not measured. Set it where they share a few (journal/039).
     ENTRY_INTERVAL_US(
-            0, 0, 10_000, "The least time between Raft entries; about 700 helps sequencers that lack processors"),
+            0, 0, 10_000, "The least time between Raft entries; 0 is none under a light load, and up to 2,000 at peak"),
 
     // Stream
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),

@@ -19,12 +19,15 @@ import meridian.platform.disk.OwnerOnly;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.sequencer.Sequencer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Three real sequencers and their {@link ScratchSubmitters}, inside this process. They share nothing with the rest of it but
  * their classes, and their files are in memory, since an fsync would queue with the real log's.
  */
 final class ScratchGroup implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ScratchGroup.class);
     private static final Path MEMORY = Path.of("/dev/shm");
 
     /** Far more than the group writes, because relays need room there too. */
@@ -108,6 +111,15 @@ final class ScratchGroup implements AutoCloseable {
         LiveNode member = members.remove(name);
         member.isolate(true);
         member.close();
+    }
+
+    /** On a busy machine it may find nobody ready, and then stays. */
+    void handOver(String leader) {
+        try {
+            members.get(leader).admin().actionAt("/admin/transfer").perform(Map.of());
+        } catch (Exception e) {
+            LOG.info("the scratch leader has not handed over: {}", e.toString());
+        }
     }
 
     void restart(String name) throws IOException {

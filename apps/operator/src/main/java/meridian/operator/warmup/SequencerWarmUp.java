@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A follower has never stood for election or led, and would do both in the interpreter while every order waits. So each
- * sequencer has a {@link ScratchGroup} lose its leader under load. The real member never waits for that (journal/053).
+ * sequencer has a {@link ScratchGroup} change its leader under load, by a handover and by a death. The real member never waits for that (journal/053).
  */
 public final class SequencerWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(SequencerWarmUp.class);
@@ -91,6 +91,8 @@ public final class SequencerWarmUp {
             String leader = awaitLeader(group);
             for (int takeover = 1; takeover <= plan.takeovers(); takeover++) {
                 pause(plan.reign());
+                group.handOver(leader);
+                leader = awaitLeader(group);
                 group.kill(leader);
                 String successor = awaitLeader(group);
                 if (takeover < plan.takeovers()) {

@@ -70,10 +70,11 @@ public final class SharedDisk {
         Path draft = path.resolveSibling(path.getFileName() + ".new");
         try (FileChannel file = FileChannel.open(
                 draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
-            for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
-                file.write(rest);
-            }
-            file.force(false);
+            int written = 0;
+            do {
+                written += file.write(ByteBuffer.wrap(bytes, written, Math.min(BURST_BYTES, bytes.length - written)));
+                file.force(false);
+            } while (written < bytes.length);
         }
         Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
         forceDirectory(path.getParent());

@@ -34,7 +34,10 @@ final class Checkpointer {
         this.node = node;
         this.file = file;
         this.raft = raft;
-        everyBytes = 2 * node.cluster().bytes(Setting.SEGMENT_MB);
+        // Copying the tables stops a member's stream for some milliseconds. With periods of their own, the others carry
+        // on.
+        long usualBytes = 2 * node.cluster().bytes(Setting.SEGMENT_MB);
+        everyBytes = usualBytes - usualBytes / 61 * (node.config().id() % 8);
     }
 
     void onEntry(int bytes) {

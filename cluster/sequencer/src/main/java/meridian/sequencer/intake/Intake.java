@@ -41,7 +41,7 @@ public final class Intake implements LinkHandler {
     private final ReplicatedLog log;
     private final VenueClock venueClock;
     private final IntSupplier finalVersion;
-    private final long intervalNanos;
+    private final EntryPace pace;
     private final LinkMessages messages = new LinkMessages();
     private final IntakeStatusEncoder status = new IntakeStatusEncoder();
     private final PresentDecoder present = new PresentDecoder();
@@ -62,11 +62,11 @@ public final class Intake implements LinkHandler {
     private long cycleNanos;
 
     /**
-     * @param intervalNanos the least time from one entry to the next, unless that is full
+     * @param intervalNanos the least time from one entry to the next, unless that is full; 0 fits the load
      */
     public Intake(ReplicatedLog log, VenueClock venueClock, IntSupplier finalVersion, long intervalNanos) {
         this.finalVersion = finalVersion;
-        this.intervalNanos = intervalNanos;
+        pace = new EntryPace(intervalNanos);
         this.log = log;
         this.venueClock = venueClock;
     }
@@ -115,7 +115,7 @@ public final class Intake implements LinkHandler {
     }
 
     private long restOfIntervalNanos(long nowNanos) {
-        return nextBytes > FULL_BYTES ? 0 : Math.max(0, intervalNanos - Math.abs(nowNanos - appendedNanos));
+        return nextBytes > FULL_BYTES ? 0 : Math.max(0, pace.intervalNanos() - Math.abs(nowNanos - appendedNanos));
     }
 
     private boolean mayAppend(long nowNanos) {
@@ -212,6 +212,7 @@ public final class Intake implements LinkHandler {
         }
         indicesInFlight.addLong(index);
         appendedNanos = nowNanos;
+        pace.onEntry(entry.length, nowNanos);
         for (int i = 0; i < submitters.size(); i++) {
             submitters.get(i).onEntryLogged();
         }
@@ -222,6 +223,7 @@ public final class Intake implements LinkHandler {
         term = leadingTerm;
         reign = leadingTerm == ReplicatedLog.NOT_LEADING ? IngressFrames.NO_REIGN : ++reigns;
         tickedNanos = nowNanos - TICK_NANOS;
+        pace.restart(nowNanos);
         // After a handover that failed, the same term goes on, and its entries may still be waiting for the disk.
         if (leadingTerm != ReplicatedLog.NOT_LEADING && leadingTerm != termInFlight) {
             termInFlight = leadingTerm;

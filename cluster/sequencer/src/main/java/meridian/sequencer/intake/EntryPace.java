@@ -1,0 +1,52 @@
+package meridian.sequencer.intake;
+
+import meridian.sequencer.numbering.Entry;
+
+/**
+ * The least time from one entry to the next. Whatever its size, an entry wakes some thirty threads on its way to the clients, so under
+ * a heavy load fewer of them leave more of the processors to the orders. Under a light one nothing waits. See {@code journal/351}.
+ */
+final class EntryPace {
+    static final long FITS_THE_LOAD = 0;
+
+    private static final long PERIOD_NANOS = 100_000_000;
+
+    /** About 100,000 requests a second. */
+    private static final long LIGHT_BYTES_PER_SECOND = 8_000_000;
+
+    /** About 600,000. */
+    private static final long HEAVY_BYTES_PER_SECOND = 48_000_000;
+
+    private static final long LONGEST_NANOS = 2_000_000;
+
+    private final long fixedNanos;
+    private long fittedNanos;
+    private long periodStartNanos;
+    private long periodBytes;
+
+    EntryPace(long intervalNanos) {
+        fixedNanos = intervalNanos;
+    }
+
+    /** A new leader has a backlog to take, and the submitters' windows grow with each entry. */
+    void restart(long nowNanos) {
+        fittedNanos = 0;
+        periodStartNanos = nowNanos;
+        periodBytes = 0;
+    }
+
+    void onEntry(int bytes, long nowNanos) {
+        periodBytes += bytes - Entry.HEADER_BYTES;
+        long periodNanos = Math.abs(nowNanos - periodStartNanos);
+        if (periodNanos >= PERIOD_NANOS) {
+            double load = (periodBytes * 1e9 / periodNanos - LIGHT_BYTES_PER_SECOND)
+                    / (HEAVY_BYTES_PER_SECOND - LIGHT_BYTES_PER_SECOND);
+            restart(nowNanos);
+            fittedNanos = (long) (LONGEST_NANOS * Math.max(0, Math.min(1, load)));
+        }
+    }
+
+    long intervalNanos() {
+        return fixedNanos == FITS_THE_LOAD ? fittedNanos : fixedNanos;
+    }
+}
