@@ -45,6 +45,10 @@ public class SequencePath {
         ClusterFile.write(layout.build(), directory.resolve("cluster.toml"));
         meridian("found", "found", "sequencer-1").waitFor();
         cluster = ClusterFile.read(directory.resolve("cluster.toml"));
+        // As in a local cluster, so that each warms up thoroughly.
+        for (NodeConfig node : cluster.nodes(NodeRole.SEQUENCER).subList(1, 3)) {
+            Files.copy(cluster.node("sequencer-1").orElseThrow().directory().resolve(ClusterId.FOUNDER_FILE), Files.createDirectories(node.directory()).resolve(ClusterId.FOUNDER_FILE));
+        }
         for (NodeConfig node : cluster.nodes()) if (node.has(NodeRole.SEQUENCER) || node.has(NodeRole.RELAY)) start(node);
         for (NodeConfig node : cluster.nodes()) if (node.has(NodeRole.SEQUENCER) || node.has(NodeRole.RELAY)) awaitReady(node);
         LiveNode gateway = LiveNode.embedded(cluster, "gateway-1");
