@@ -35,6 +35,7 @@
     <module>frontend/web</module>
     <module>clients/java</module>
     <module>apps/migration</module>
+    <module>apps/backup</module>
     <module>apps/operator</module>
     <module>testing/simulator</module>
     <module>testing/reference</module>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.meridian</groupId>
+      <artifactId>meridian-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.meridian</groupId>
       <artifactId>meridian-migration</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,4 +1,5 @@
 # Each story has one sample a minute. It names all that fires, so an alert that fires too eagerly fails as well.
+# Only the last story has a backup, so the others leave out the alert for a missing one.
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 
@@ -14,7 +15,7 @@ tests:
       - {series: 'meridian_voters{node="a"}', values: 3x20}
       - {series: 'meridian_leader{node="a"}', values: 1x14 0x5}
     promql_expr_test:
-      - {eval_time: 6m, expr: &firing 'count by (alertname, node) (ALERTS{alertstate="firing"})', exp_samples: []}
+      - {eval_time: 6m, expr: &firing 'count by (alertname, node) (ALERTS{alertstate="firing",alertname!="BackupLate"})', exp_samples: []}
       - eval_time: 11m
         expr: *firing
         exp_samples:
@@ -302,7 +303,7 @@ tests:
       - {series: 'meridian_disk_low_bytes{node="a"}', values: 100x620}
     promql_expr_test:
       - eval_time: 230m
-        expr: &paging 'count by (alertname, node) (ALERTS{alertstate="firing",severity="page"})'
+        expr: &paging 'count by (alertname, node) (ALERTS{alertstate="firing",severity="page",alertname!="BackupLate"})'
         exp_samples: [{labels: '{alertname="NoSpareArchive",node="r"}', value: 1}]
       - eval_time: 245m
         expr: *paging
@@ -370,3 +371,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="HistoryStalled"}', value: 1}
           - {labels: '{alertname="HistoryMayMissRecords"}', value: 1}
+
+  - name: the backup falls behind, catches up, fails to copy snapshots, and dies
+    interval: 1m
+    input_series:
+      - {series: 'meridian_backup_age_seconds{job="meridian-backup"}', values: 5x9 65+60x9 5x39 stale}
+      - {series: 'meridian_backup_files_age_seconds{job="meridian-backup"}', values: 9x29 1800x9 9x19 stale}
+    promql_expr_test:
+      - {eval_time: 15m, expr: &backup 'count by (alertname) (ALERTS{alertstate="firing",alertname="BackupLate"})', exp_samples: []}
+      - {eval_time: 17m, expr: *backup, exp_samples: &late [{labels: '{alertname="BackupLate"}', value: 1}]}
+      - {eval_time: 25m, expr: *backup, exp_samples: []}
+      - {eval_time: 37m, expr: *backup, exp_samples: *late}
+      - {eval_time: 59m, expr: *backup, exp_samples: []}
+      - {eval_time: 66m, expr: *backup, exp_samples: *late}

@@ -330,6 +330,13 @@ groups:
 
   - name: meridian-history
     rules:
+      - alert: BackupLate
+        expr: absent(meridian_backup_age_seconds < 120 and meridian_backup_files_age_seconds < 1800)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No backup is up to date, so the loss of the site would lose records
+          runbook: backups.md
       - alert: HistoryStalled
         expr: up{job="meridian",role="history"} unless meridian_up_and_ready == 1
         for: 30m

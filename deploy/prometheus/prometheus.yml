@@ -21,3 +21,6 @@ scrape_configs:
     http_sd_configs:
       - {url: "https://10.0.0.1:7400/view/targets", tls_config: *trust}
       - {url: "https://10.0.0.2:7400/view/targets", tls_config: *trust}
+  # 'meridian backup --continuous --metrics 10.0.0.3:7390'. It shows nothing but two ages.
+  - job_name: meridian-backup
+    static_configs: [{targets: ["10.0.0.3:7390"]}]

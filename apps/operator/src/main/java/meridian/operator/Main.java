@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import meridian.backup.BackupException;
 import meridian.client.RejectedException;
 import meridian.client.SessionException;
 import meridian.client.dropcopy.ReportException;
@@ -39,6 +40,7 @@ public final class Main {
     /** Failures whose message says all there is to say. Any other is a bug, and gets its stack trace. */
     private static final List<Class<? extends Exception>> EXPECTED = List.of(
             OperatorException.class,
+            BackupException.class,
             ConfigException.class,
             InsecureConnectionException.class,
             UncheckedIOException.class,

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import meridian.backup.take.Ages;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeConfig;
@@ -78,6 +79,7 @@ class AlertRulesTest {
                         .forEach(line -> exported.add(line.split("[ {]")[0]));
             }
             cluster.erase();
+            new Ages().page().lines().forEach(line -> exported.add(line.split(" ", 2)[0]));
             assertThat(exported).containsAll(inRules("(meridian_\\w+)"));
         }
     }

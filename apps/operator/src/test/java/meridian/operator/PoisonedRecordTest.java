@@ -89,6 +89,9 @@ class PoisonedRecordTest {
             }
         });
         expectAgreementWithAReplay();
+        meridian("backup --to " + cluster.directory().resolve("backup"));
+        assertThat(meridian("restore --verify --from " + cluster.directory().resolve("backup")))
+                .contains("The venue's witnesses had that hash");
 
         expectTheHistoryToFollow();
 

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import meridian.operator.Subcommand;
+import meridian.operator.cli.backup.BackupCommand;
+import meridian.operator.cli.backup.RestoreCommand;
 import meridian.operator.cli.history.FillsCommand;
 import meridian.operator.cli.history.HashesCommand;
 import meridian.operator.cli.history.ReconcileCommand;
@@ -119,6 +121,7 @@ public final class Commands {
                             SequencerCommands.AcceptTime.class,
                             SequencerCommands.PutBack.class,
                             SequencerCommands.OverrideGuard.class)),
+            new Group("Back up", List.of(BackupCommand.class, RestoreCommand.class)),
             new Group(
                     "Look back",
                     List.of(

@@ -61,7 +61,7 @@ public final class Past implements AutoCloseable {
     }
 
     /** History shows every account's orders, so it is for those who hold a replica's key. */
-    private static Tls nodeIdentity(ClusterConfig config) {
+    public static Tls nodeIdentity(ClusterConfig config) {
         return config.replicas().stream()
                 .filter(node -> config.keys()
                         .map(keys -> Files.isReadable(keys.node(node.name()).privateKey()))

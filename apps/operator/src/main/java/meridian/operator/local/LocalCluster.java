@@ -64,14 +64,21 @@ public final class LocalCluster implements AutoCloseable {
             if (config.keys().isPresent()) {
                 KeyMaker.makeMissing(config, List.of(AdminClient.operatorName()));
             }
-            for (NodeConfig history : config.nodes(NodeRole.HISTORY)) {
-                Files.writeString(DatabaseFile.beside(file), "file = \"" + history.name() + "/history.db\"\n");
-            }
-            ClusterFile.write(config, file);
+            adopt(layout.directory(), config);
         } catch (IOException e) {
             throw new OperatorException("cannot write " + file + ": " + e, e);
         }
         return new LocalCluster(layout.directory(), firstLaunch);
+    }
+
+    /** Writes the files by which a directory is a local cluster's. The nodes' own directories may be there already, as after a restore. */
+    public static void adopt(Path directory, ClusterConfig config) throws IOException {
+        Path file = directory.resolve(CLUSTER_FILE);
+        Files.createDirectories(directory.resolve("run"));
+        for (NodeConfig history : config.nodes(NodeRole.HISTORY)) {
+            Files.writeString(DatabaseFile.beside(file), "file = \"" + history.name() + "/history.db\"\n");
+        }
+        ClusterFile.write(config, file);
     }
 
     /** An existing cluster, running or not. A node starts as it last did, or else as {@code firstLaunch} says. */

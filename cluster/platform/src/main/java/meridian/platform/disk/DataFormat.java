@@ -26,6 +26,9 @@ public final class DataFormat {
     /** Holds the new files of a migration until the last of them is in its place. */
     public static final String MIGRATING = "format-" + CURRENT + ".new";
 
+    /** Is there until a restore from a backup has written everything else. */
+    public static final String RESTORING = "restore-unfinished";
+
     private static final String MIGRATABLE = "6";
 
     private static final int FORMATS_BEFORE_VERSIONS = Integer.parseInt(CURRENT) - ClusterVersions.FIRST;
@@ -45,6 +48,9 @@ public final class DataFormat {
         Path marker = directory.resolve(MARKER);
         if (Files.exists(directory.resolve(MIGRATING))) {
             throw new ConfigException("the migration of " + directory + " is unfinished. Run 'meridian migrate' again");
+        }
+        if (Files.exists(directory.resolve(RESTORING))) {
+            throw new ConfigException("the restore of " + directory + " is unfinished. Run 'meridian restore' again");
         }
         if (Files.exists(marker)) {
             String format = read(marker);

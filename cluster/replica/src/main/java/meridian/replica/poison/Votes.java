@@ -21,7 +21,7 @@ public final class Votes {
     private final LongUnaryOperator timelineAt;
 
     /** Votes on records up to that number are ignored. */
-    Votes(long afterSequence, int[] witnesses, LongUnaryOperator timelineAt) {
+    public Votes(long afterSequence, int[] witnesses, LongUnaryOperator timelineAt) {
         this.timelineAt = timelineAt;
         witnessesAfter.put(afterSequence, witnesses);
     }
@@ -38,7 +38,7 @@ public final class Votes {
     }
 
     /** Takes any node's record, and returns the record that it rejects, or {@link #NONE}. */
-    long count(long sequence, int nodeId, DirectBuffer payload, int offset, int length) {
+    public long count(long sequence, int nodeId, DirectBuffer payload, int offset, int length) {
         long subject = subjectOf(payload, offset, length);
         if (subject <= witnessesAfter.firstKey()
                 || subject >= sequence

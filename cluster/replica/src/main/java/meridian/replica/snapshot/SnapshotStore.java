@@ -110,6 +110,12 @@ public final class SnapshotStore implements StampedFiles {
         });
     }
 
+    /** Reads the whole file, and throws if it fails its checksum. */
+    public static Stamp checkedStampOf(Path file) {
+        verify(file);
+        return stampOf(file);
+    }
+
     static Stamp stampOf(Path file) {
         return unchecked(() -> SnapshotTrailer.stampOf(file));
     }

@@ -13,13 +13,18 @@ import meridian.platform.disk.SharedDisk;
  * Tells a sequencer's directory from a copy of it, such as a backup. A file notes the change time of an empty directory beside it. No
  * copy can keep that time, a directory takes no hard links, and moving its parent leaves it alone. A snapshot of a whole disk keeps it.
  */
-final class OriginalMark {
+public final class OriginalMark {
     private final Path directory;
     private final Path note;
 
     OriginalMark(Path parent) {
         directory = parent.resolve("original");
         note = parent.resolve("original.time");
+    }
+
+    /** For a directory that a restore has made. */
+    public static void markAsCopy(Path parent) throws IOException {
+        SharedDisk.replace(new OriginalMark(parent).note, new byte[0]);
     }
 
     boolean isCopy() {

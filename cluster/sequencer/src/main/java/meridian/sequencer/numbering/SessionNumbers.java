@@ -10,6 +10,17 @@ public record SessionNumbers(int sessionId, long epoch, boolean loggedIn, long l
 
     /** The state after a record, when every submitter has ended. The stream holds nothing up to there. */
     public static NumberingState stateOf(List<SessionNumbers> sessions, long sequence, long digest, long timeNanos) {
+        return stateOf(sessions, sequence, digest, timeNanos, sequence + 1, Timelines.NONE);
+    }
+
+    /** The same for a history that has timelines, and a stream. */
+    public static NumberingState stateOf(
+            List<SessionNumbers> sessions,
+            long sequence,
+            long digest,
+            long timeNanos,
+            long retainFrom,
+            Timelines timelines) {
         Table table = new Table(new long[0]);
         for (SessionNumbers session : sessions) {
             table.set(
@@ -22,12 +33,12 @@ public record SessionNumbers(int sessionId, long epoch, boolean loggedIn, long l
                 sequence,
                 digest,
                 timeNanos,
-                sequence + 1,
+                retainFrom,
                 digest,
                 table.hash(),
                 table.copyOfCells(),
                 new long[0],
-                Timelines.NONE,
+                timelines,
                 0);
     }
 }

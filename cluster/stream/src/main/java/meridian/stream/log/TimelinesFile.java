@@ -40,6 +40,11 @@ public final class TimelinesFile {
         }
     }
 
+    /** For a node that is not running. */
+    public static void write(Path nodeDirectory, Timelines timelines) throws IOException {
+        SharedDisk.replace(nodeDirectory.resolve(NAME), encode(timelines));
+    }
+
     public Timelines timelines() {
         return timelines;
     }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
 /** The options for a span of venue time. */
-final class Period {
+public final class Period {
     private static final DateTimeFormatter SHOWN = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
@@ -50,7 +50,7 @@ final class Period {
         return SHOWN.format(Instant.EPOCH.plusNanos(timeNanos));
     }
 
-    static final class Moment implements ITypeConverter<Long> {
+    public static final class Moment implements ITypeConverter<Long> {
         private static final DateTimeFormatter TYPED = new DateTimeFormatterBuilder()
                 .parseCaseInsensitive()
                 .append(DateTimeFormatter.ISO_LOCAL_DATE)

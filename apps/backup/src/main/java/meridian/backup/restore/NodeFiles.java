@@ -1,0 +1,132 @@
+package meridian.backup.restore;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.backup.BackupException;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterId;
+import meridian.platform.disk.DataFormat;
+import meridian.platform.disk.OwnerOnly;
+import meridian.platform.disk.SharedDisk;
+import meridian.sequencer.apply.InitialFiles;
+import meridian.sequencer.consensus.OriginalMark;
+import meridian.stream.log.TimelinesFile;
+import org.agrona.IoUtil;
+
+/** Writes the directories of nodes as a cluster that was stopped after one record would have left them. */
+record NodeFiles(ClusterConfig cluster, List<NodeConfig> nodes) {
+    private static final String MOUNT_POINT_FILE = "lost+found";
+
+    /** Only what an unfinished restore has left is ever deleted. No node starts until {@link #write} has ended. */
+    void claim() throws IOException {
+        for (NodeConfig node : nodes) {
+            if (!contentsOf(node.directory()).isEmpty() && Files.notExists(mark(node))) {
+                throw new BackupException("nothing was restored: " + node.directory()
+                        + " is not empty. Move it away, or restore somewhere else");
+            }
+        }
+        for (NodeConfig node : nodes) {
+            OwnerOnly.directory(node.directory());
+            Files.write(mark(node), new byte[0]);
+            SharedDisk.forceDirectory(node.directory());
+            for (Path left : contentsOf(node.directory())) {
+                if (!left.equals(mark(node))) {
+                    IoUtil.delete(left.toFile(), false);
+                }
+            }
+        }
+    }
+
+    /** For when nothing has been written but the marks. */
+    void giveUp() throws IOException {
+        for (NodeConfig node : nodes) {
+            Files.delete(mark(node));
+        }
+    }
+
+    Staging newStaging() {
+        return new Staging(nodes.get(0).directory().resolve("fetched"), cluster.bytes(Setting.SEGMENT_MB), true);
+    }
+
+    void write(Restored restored, Staging staging) throws IOException {
+        for (int witness : restored.core().control().witnesses()) {
+            if (cluster.node(witness)
+                    .filter(node -> node.has(NodeRole.MATCHING))
+                    .isEmpty()) {
+                throw new BackupException("nothing was restored: node " + witness
+                        + " is a witness, so the cluster file needs a matching replica with that ID");
+            }
+        }
+        for (NodeConfig node : nodes) {
+            write(node, restored, staging);
+        }
+        staging.close();
+        for (NodeConfig node : nodes) {
+            force(node.directory());
+        }
+        for (NodeConfig node : nodes) {
+            Files.delete(mark(node));
+            SharedDisk.forceDirectory(node.directory());
+        }
+    }
+
+    private void write(NodeConfig node, Restored restored, Staging staging) throws IOException {
+        Path directory = node.directory();
+        if (node.has(NodeRole.SEQUENCER)) {
+            List<Integer> voters = cluster.nodes(NodeRole.SEQUENCER).stream()
+                    .map(NodeConfig::id)
+                    .toList();
+            InitialFiles.write(directory, cluster, voters, restored.numbering());
+            OriginalMark.markAsCopy(directory);
+        }
+        if (node.has(NodeRole.SEQUENCER) || node.has(NodeRole.RELAY)) {
+            copy(staging.streamDirectory(), directory);
+            TimelinesFile.write(directory, restored.timelines());
+        }
+        if (node.isReplica()) {
+            copy(staging.snapshotDirectory(), directory);
+        }
+        if (node.has(NodeRole.SNAPSHOTTER)) {
+            copy(staging.outputDirectory(), directory);
+        }
+        ClusterId.claim(directory, cluster.id());
+        DataFormat.markFinal(directory, restored.core().control().version().finalised());
+    }
+
+    private static void copy(Path folder, Path nodeDirectory) throws IOException {
+        Path copy = Files.createDirectories(nodeDirectory.resolve(folder.getFileName()));
+        for (Path file : contentsOf(folder)) {
+            Files.copy(file, copy.resolve(file.getFileName()));
+        }
+    }
+
+    private static void force(Path path) throws IOException {
+        for (Path within : contentsOf(path)) {
+            force(within);
+        }
+        try (FileChannel file = FileChannel.open(path)) {
+            file.force(true);
+        }
+    }
+
+    private static Path mark(NodeConfig node) {
+        return node.directory().resolve(DataFormat.RESTORING);
+    }
+
+    /** Empty for whatever is no directory. */
+    private static List<Path> contentsOf(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(entry -> !entry.endsWith(MOUNT_POINT_FILE)).toList();
+        }
+    }
+}

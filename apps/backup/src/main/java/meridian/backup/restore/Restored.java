@@ -1,0 +1,37 @@
+package meridian.backup.restore;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.core.Core;
+import meridian.core.view.SessionView;
+import meridian.sequencer.numbering.NumberingState;
+import meridian.sequencer.numbering.SessionNumbers;
+import meridian.stream.block.Timelines;
+
+/**
+ * The venue as a backup has it after one record.
+ *
+ * @param startsAfter the stream has the records after this one
+ * @param provedThrough up to here the hashes are known to be those that the venue certified
+ */
+public record Restored(Core core, long startsAfter, long digest, long retainFrom, long provedThrough) {
+    Timelines timelines() {
+        return new Timelines(core.control().timelines().stream()
+                .map(timeline ->
+                        new Timelines.Timeline(timeline.id(), timeline.firstSequence(), timeline.startedNanos()))
+                .toList());
+    }
+
+    /** The core counts each session's logins and requests just as the sequencers do. */
+    NumberingState numbering() {
+        List<SessionNumbers> sessions = new ArrayList<>();
+        for (int id = 1; id <= core.highestSessionId(); id++) {
+            SessionView session = core.session(id);
+            if (session != null && session.epoch() > 0) {
+                sessions.add(
+                        new SessionNumbers(id, session.epoch(), session.loggedIn(), session.nextClientOrderId() - 1));
+            }
+        }
+        return SessionNumbers.stateOf(sessions, core.sequence(), digest, core.timeNanos(), retainFrom, timelines());
+    }
+}

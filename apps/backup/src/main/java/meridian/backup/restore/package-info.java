@@ -1,0 +1,2 @@
+/** Checks a backup, and makes the directories of a cluster from it. */
+package meridian.backup.restore;
