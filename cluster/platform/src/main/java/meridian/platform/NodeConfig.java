@@ -20,6 +20,7 @@ import meridian.platform.net.HostNames;
  * @param host where other nodes reach it; nodes with the same host share a machine, and its replicas read its relays' directories
  * @param adminHost the address of its admin port
  * @param clientHost the address of its ports for clients, if it has clients
+ * @param zone what may be lost together with it, such as a data centre; empty if the cluster file names none
  */
 public record NodeConfig(
         int id,
@@ -29,7 +30,8 @@ public record NodeConfig(
         String adminHost,
         String clientHost,
         int port,
-        Path directory) {
+        Path directory,
+        String zone) {
     /** How many ports a node with one role uses. */
     public static final int PORTS = 4;
 
@@ -50,6 +52,19 @@ public record NodeConfig(
                 throw new IllegalArgumentException(first.label() + " and " + role.label() + " cannot share a node");
             }
         }
+    }
+
+    /** In no named zone. */
+    public NodeConfig(
+            int id,
+            String name,
+            Set<NodeRole> roles,
+            String host,
+            String adminHost,
+            String clientHost,
+            int port,
+            Path directory) {
+        this(id, name, roles, host, adminHost, clientHost, port, directory, "");
     }
 
     /** With all its ports on one address. */

@@ -129,7 +129,8 @@ public final class ClusterFile {
     }
 
     private static NodeConfig readNode(TomlTable table, Path base) {
-        table.allowOnly(List.of("id", "name", "roles", "host", "admin_host", "client_host", "port", "directory"));
+        table.allowOnly(
+                List.of("id", "name", "roles", "host", "admin_host", "client_host", "port", "directory", "zone"));
         String name = table.text("name", "gateway-1");
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
             throw table.refusal("name", "cannot be \"" + name + "\"; use letters, digits, '-', '_' and '.'");
@@ -151,7 +152,8 @@ public final class ClusterFile {
                 table.has("client_host") ? table.host("client_host", "192.0.2.1") : host,
                 (int) table.number("port", 1, MAX_FIRST_PORT),
                 base.resolve(table.path("directory", "/var/lib/meridian/" + name))
-                        .normalize());
+                        .normalize(),
+                table.has("zone") ? table.text("zone", "a").strip() : "");
     }
 
     private static Set<NodeRole> readRoles(TomlTable table) {
@@ -197,6 +199,12 @@ public final class ClusterFile {
                     "overlaps the ports of " + earlier.name() + "; keep them "
                             + (node.port() < earlier.port() ? node : earlier).portCount() + " apart");
         }
+        if (node.zone().isEmpty() != earlier.zone().isEmpty()) {
+            throw table.refusal("zone", "must be given for every node or for none; compare " + earlier.name());
+        }
+        if (sameHost && !node.zone().equals(earlier.zone())) {
+            throw table.refusal("zone", "differs from that of " + earlier.name() + ", which is on the same machine");
+        }
         if (sameHost && node.directory().equals(earlier.directory())) {
             throw table.refusal("directory", "is also that of " + earlier.name() + "; give each node its own");
         }
@@ -229,6 +237,9 @@ public final class ClusterFile {
             }
             if (!node.clientHost().equals(node.host())) {
                 toml.append("\nclient_host = " + quote(node.clientHost()));
+            }
+            if (!node.zone().isEmpty()) {
+                toml.append("\nzone = " + quote(node.zone()));
             }
             toml.append("\nport = " + node.port() + "\ndirectory = " + quote(node.directory(), base) + "\n");
         }

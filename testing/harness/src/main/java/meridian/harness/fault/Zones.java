@@ -9,7 +9,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
 /**
- * Deals the nodes to three zones, so that each kind is spread as evenly as it can be. Nodes that share a machine share a zone, unless
+ * Unless they name their zones, deals the nodes to three zones, so that each kind is spread as evenly as it can be. Nodes that share a machine share a zone, unless
  * there are too few machines for that.
  */
 final class Zones {
@@ -28,7 +28,11 @@ final class Zones {
 
     /** It is among them itself. */
     List<NodeConfig> inZoneOf(NodeConfig node) {
-        return in(zonesByPlace.get(place(node)));
+        return node.zone().isEmpty()
+                ? in(zonesByPlace.get(place(node)))
+                : nodes.stream()
+                        .filter(other -> other.zone().equals(node.zone()))
+                        .toList();
     }
 
     private void deal(NodeConfig node) {

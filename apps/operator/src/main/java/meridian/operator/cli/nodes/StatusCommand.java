@@ -10,6 +10,7 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.cluster.ZoneWarnings;
 import meridian.operator.keys.KeyWarnings;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -31,6 +32,7 @@ public final class StatusCommand extends ClusterCommand {
         } else {
             print(statuses, out());
             KeyWarnings.of(cluster.config(), statuses).forEach(out()::println);
+            ZoneWarnings.of(cluster.config(), statuses).forEach(out()::println);
         }
         return statuses.stream().allMatch(NodeStatus::ready) ? 0 : 1;
     }
