@@ -1,9 +1,6 @@
 package meridian.client.example;
 
-import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
 import meridian.client.Decimals;
 import meridian.client.Order;
 import meridian.client.Response;
@@ -27,11 +24,11 @@ public final class FirstTrade {
         Instrument bitcoin;
         try (ClientNetwork network = new NettyClientNetwork();
                 QueryClient risk =
-                        new QueryClient(network, Clock.SYSTEM, addresses(arguments[2]), sessionId, password)) {
+                        new QueryClient(network, Clock.SYSTEM, Addresses.parse(arguments[2]), sessionId, password)) {
             bitcoin = risk.reference().instrument("BTC-USD").orElseThrow();
         }
 
-        SessionConfig config = new SessionConfig(addresses(arguments[1]), sessionId, password);
+        SessionConfig config = new SessionConfig(Addresses.parse(arguments[1]), sessionId, password);
         try (TraderClient trader = TraderClient.connect(config, Duration.ofSeconds(10), response -> {
             if (response instanceof Response.OrderFilled fill) {
                 System.out.println("bought " + Decimals.format(fill.quantity(), bitcoin.quantityDecimals()) + " at "
@@ -44,13 +41,5 @@ public final class FirstTrade {
             // Whatever did not trade at once. Its outcome comes after the fills.
             trader.massCancel(bitcoin.id()).join();
         }
-    }
-
-    /** From {@code host:port,host:port}. */
-    private static List<InetSocketAddress> addresses(String list) {
-        return Arrays.stream(list.split(","))
-                .map(address -> address.split(":"))
-                .map(parts -> new InetSocketAddress(parts[0], Integer.parseInt(parts[1])))
-                .toList();
     }
 }
