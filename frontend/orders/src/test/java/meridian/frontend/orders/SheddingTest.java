@@ -34,7 +34,7 @@ class SheddingTest {
     /** Her second order was sent 20 ms after her first, but read a long cycle later. */
     @Test
     void aDesksOwnStallDoesNotMakeASessionIgnoreItsWarning() {
-        BareClient alice = waitingBehindAFlood();
+        BareClient alice = waitingBehindAFloodOf(14_000);
         alice.orders(1, 1);
         venue.runMillis(20);
         venue.frontEnd(1).frozen = true;
@@ -112,12 +112,16 @@ class SheddingTest {
     }
 
     private BareClient waitingBehindAFlood() {
+        return waitingBehindAFloodOf(10_000);
+    }
+
+    private BareClient waitingBehindAFloodOf(int orders) {
         venue.setSocketBytes(1 << 20);
         BareClient alice = BareClient.loggedIn(venue, 1, ALICE, 0);
         BareClient flooder = BareClient.loggedIn(venue, 1, BOB, 0);
         venue.runMillis(1_000);
         venue.quorum = false;
-        flooder.orders(1, 10_000);
+        flooder.orders(1, orders);
         venue.runMillis(5);
         return alice;
     }
