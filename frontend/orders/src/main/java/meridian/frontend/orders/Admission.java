@@ -27,8 +27,10 @@ final class Admission {
     /** This leaves a rejection another second to arrive. */
     private static final long SHED_NANOS = MILLISECONDS.toNanos(1_000);
 
-    /** A backlog is no burst if it has lasted this long, and would take as long again. */
+    /** A backlog is no burst if it has lasted this long, would take as long again, and grows. */
     private static final long LASTING_NANOS = MILLISECONDS.toNanos(400);
+
+    private static final double GROWTH = 1.25;
 
     /** By then a client has heard that the desk is overloaded. */
     private static final long WARNING_NANOS = MILLISECONDS.toNanos(250);
@@ -47,6 +49,7 @@ final class Admission {
     private int size;
     private int sizeWithRisk;
     private int unanswered;
+    private int leastUnanswered;
     /** Positive while more than their share of requests have gone by age. */
     private double owedToFairTurns;
 
@@ -145,7 +148,9 @@ final class Admission {
             return;
         }
         window.onFull();
-        boolean lasts = Math.min(crowdedNanos(nowNanos), nowNanos - stalledNanos) > LASTING_NANOS;
+        long lastedNanos = Math.min(crowdedNanos(nowNanos), nowNanos - stalledNanos);
+        leastUnanswered = lastedNanos < LASTING_NANOS / 2 ? unanswered : Math.min(leastUnanswered, unanswered);
+        boolean lasts = lastedNanos > LASTING_NANOS && unanswered > GROWTH * leastUnanswered;
         if (!overloaded && unanswered > window.size(lasts ? LASTING_NANOS : SHED_NANOS)) {
             overloaded = true;
             overloadedSinceNanos = nowNanos;

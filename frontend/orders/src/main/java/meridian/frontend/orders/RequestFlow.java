@@ -155,6 +155,9 @@ final class RequestFlow {
         boolean isOrder = Envelope.isSheddable(request, offset, length);
         boolean expired = isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos();
         boolean late = intake.admission().sheds(waitingSinceNanos(), lastOrderNanos, intake.nowNanos());
+        if (late) {
+            intake.admission().window().onShed();
+        }
         if (late && isOrder && !expired && !backlog.oldestIsSpared()) {
             intake.shed(sessionId, epoch, Envelope.requestId(request, offset));
         } else {

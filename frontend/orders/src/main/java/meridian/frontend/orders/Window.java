@@ -27,11 +27,14 @@ final class Window {
     private static final long MEMORY_NANOS = MILLISECONDS.toNanos(200);
     private static final long IDLE_MEMORY_NANOS = MILLISECONDS.toNanos(2_000);
     private static final long SHORTEST_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
-    private static final long LONGEST_IDLE_TRIP_NANOS = MILLISECONDS.toNanos(250);
-    private static final int IDLE_TRIP_DRIFT = 100;
     private static final double SECOND_NANOS = 1e9;
 
+    private final Latency latency = new Latency();
+
     private double perSecond = LEAST_IDLE_PER_SECOND;
+    /** When round trips were last as short as they should be. */
+    private double promptPerSecond = perSecond;
+
     private long sent;
     private long answered;
 
@@ -41,13 +44,14 @@ final class Window {
     private long tripStartNanos;
     private long roundTripNanos;
     private boolean tripHasRequests;
-    /** The shortest round trip. It grows only while the window is not full, or a standing queue would pass for distance. */
-    private long idleTripNanos;
 
     private long sampleStartNanos;
     private long answeredBeforeSample;
+    private long sequence;
+    private long sequenceBeforeSample;
     private boolean wasFull;
     private boolean stalled;
+    private boolean shed;
     private long polledNanos;
     private long longCycleNanos;
 
@@ -57,7 +61,7 @@ final class Window {
 
     /** The desk's own cycle is no queue that a smaller window could shorten. */
     int size(long queueNanos) {
-        return Math.max(SMALLEST, INCREMENT + answersIn(Math.max(idleTripNanos, longCycleNanos) + queueNanos));
+        return Math.max(SMALLEST, INCREMENT + answersIn(Math.max(latency.nanos(), longCycleNanos) + queueNanos));
     }
 
     int answersIn(long nanos) {
@@ -80,6 +84,11 @@ final class Window {
         answered += requests;
     }
 
+    /** The venue's newest record whose output has come. */
+    void onSequence(long newest) {
+        sequence = newest;
+    }
+
     void onFull() {
         wasFull = true;
     }
@@ -89,21 +98,24 @@ final class Window {
         stalled = true;
     }
 
+    void onShed() {
+        shed = true;
+    }
+
     boolean isStalled() {
         return stalled;
     }
 
     void poll(long nowNanos) {
-        long cycleNanos = Math.min(nowNanos - polledNanos, LONGEST_IDLE_TRIP_NANOS);
+        long cycleNanos = Math.min(nowNanos - polledNanos, Latency.LONGEST_DRIFT_NANOS);
         longCycleNanos = Math.max(cycleNanos, longCycleNanos - cycleNanos / 2);
         polledNanos = nowNanos;
         if (answered < sentBeforeTrip) {
             return;
         }
         roundTripNanos = nowNanos - tripStartNanos;
-        idleTripNanos = tripHasRequests ? Math.min(idleTripNanos, roundTripNanos) : idleTripNanos;
-        if (tripHasRequests && !wasFull && !stalled) {
-            idleTripNanos = Math.min(LONGEST_IDLE_TRIP_NANOS, idleTripNanos + roundTripNanos / IDLE_TRIP_DRIFT);
+        if (tripHasRequests) {
+            latency.onTrip(roundTripNanos, !wasFull && !stalled);
         }
         tripHasRequests = sent > answered;
         tripStartNanos = nowNanos;
@@ -116,7 +128,8 @@ final class Window {
 
     private void measure(long sampleNanos) {
         double shown = (answered - answeredBeforeSample) * SECOND_NANOS / sampleNanos;
-        boolean atCapacity = wasFull || roundTripNanos > idleTripNanos + QUEUE_NANOS;
+        boolean tooLong = roundTripNanos > latency.nanos() + QUEUE_NANOS;
+        boolean atCapacity = wasFull || tooLong;
         double estimate = atCapacity ? shown : Math.max(LEAST_IDLE_PER_SECOND, HEADROOM * shown);
         long memoryNanos = atCapacity || estimate > perSecond ? MEMORY_NANOS : IDLE_MEMORY_NANOS;
         if (!stalled) {
@@ -124,8 +137,19 @@ final class Window {
             perSecond += (estimate - perSecond)
                     * Math.min(estimate > perSecond ? 1 : 0.5, (double) sampleNanos / memoryNanos);
         }
+        double recordsPerSecond = (sequence - sequenceBeforeSample) * SECOND_NANOS / sampleNanos;
+        // A trip begins and ends in one of the desk's own cycles.
+        boolean unexplained = roundTripNanos > latency.nanos() + QUEUE_NANOS + 2 * longCycleNanos;
+        if (!atCapacity && !stalled) {
+            latency.onCalm(recordsPerSecond, Math.min(1, (double) sampleNanos / MEMORY_NANOS));
+        }
+        if (latency.provesStubborn(roundTripNanos, unexplained && wasFull && !stalled, shed, recordsPerSecond)) {
+            perSecond = Math.max(perSecond, promptPerSecond);
+        }
+        promptPerSecond = tooLong ? promptPerSecond : perSecond;
+        sequenceBeforeSample = sequence;
         answeredBeforeSample = answered;
-        wasFull = stalled = false;
+        wasFull = stalled = shed = false;
     }
 
     /** The last one, or the present one so far if that is longer. */

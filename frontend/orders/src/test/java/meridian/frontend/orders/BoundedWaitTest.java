@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -340,6 +341,33 @@ class BoundedWaitTest {
         crowd.trade(requestsPerMilli, 3_000);
 
         assertThat(crowd.refusals()).isZero();
+    }
+
+    /** At four fifths of capacity, the backlog takes seconds to clear. */
+    @Test
+    void norWhileTheBacklogOfALongOneShrinks() {
+        Crowd crowd = new Crowd(venue, 600);
+        setSpeed(40);
+        crowd.trade(32, 1_500);
+        elect(crowd, 32, 600);
+
+        assertThat(crowd.refusals()).isZero();
+    }
+
+    /** As when every fsync turns slow. The venue is half idle, and could take far more at once. */
+    @ParameterizedTest
+    @CsvSource({"120, 0", "200, 3500", "300, 3500"})
+    void norOnceItIsClearThatLongRoundTripsAreNoQueue(int lagMillis, int settlingMillis) {
+        Crowd crowd = new Crowd(venue, 600);
+        setSpeed(40);
+        crowd.trade(20, 1_500);
+        venue.replicas().forEach(replica -> replica.lagNanos = MILLISECONDS.toNanos(lagMillis));
+        crowd.trade(20, settlingMillis);
+        long refusals = crowd.refusals();
+        crowd.trade(20, 3_000);
+
+        assertThat(crowd.refusals()).isEqualTo(refusals);
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
     @Test
