@@ -20,6 +20,7 @@ public class Million {
     public static void main(String[] arguments) throws Exception {
         open(Integer.parseInt(arguments[0]));
         System.out.printf("state %d MB, footprint %d MB%n", core.stateBytes() >> 20, core.footprintBytes() >> 20);
+        for (int tick = 0; tick < 300; tick++) send.tick();
         for (int round = 0; round < 3; round++) {
             ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
             time("write a snapshot", () -> core.writeSnapshot(snapshot));
@@ -30,11 +31,12 @@ public class Million {
             int percent = 100 - fall;
             send.advance(3_600_000_000_000L);
             time("every index, with funding, at " + percent + "%", () -> moveTo(percent));
-            time("  a tick", send::tick);
+            time("  ten ticks", () -> { for (int tick = 0; tick < 10; tick++) send.tick(); });
             time("  a withdrawal", () -> send.withdraw(2, 1, 1));
             time("  another", () -> send.withdraw(2, 1, 1));
         }
         moveTo(88);
+        time("a withdrawal after a gap of 6%", () -> send.withdraw(2, 1, 1));
         send.silenceRisk();
         for (int tick = 0; tick < 70; tick++) {
             send.advance(100_000_000);

@@ -324,7 +324,7 @@ public final class Core extends ExchangeView implements RecordHandler {
 
     private static Core restored(State state, long chainValue, OutputHandler handler) {
         Core core = new Core(state, chainValue, handler);
-        core.trading.margin().refreshAll();
+        core.trading.cover().examineAll();
         state.listeners.linkAll();
         core.recentStarts().findHolders();
         core.recentStarts().onTimePassed(Long.MAX_VALUE, core.timeNanos());

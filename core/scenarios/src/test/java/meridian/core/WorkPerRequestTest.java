@@ -74,6 +74,22 @@ class WorkPerRequestTest {
     }
 
     @Test
+    void norOneInAFallThatBankruptsNobody() {
+        for (int account = 2; account <= 20_000; account++) {
+            venue.trade(venue.open(account, account % 2 == 0 ? 1_100 : 10_000), maker, 1, 100, PRICE);
+        }
+
+        for (long price = PRICE; price > PRICE * 93 / 100; price--) {
+            for (int book = 1; book <= BOOKS; book++) {
+                send.index(book, price);
+            }
+            IntStream.range(0, 10).forEach(tick -> send.tick());
+            assertThat(visitsIn(() -> send.withdraw(1, DOLLARS, 1))).isLessThan(1_000);
+            assertThat(venue.rejection()).isNull();
+        }
+    }
+
+    @Test
     void massCancelsBookByBookAreSpreadOverTheTicks() {
         IntStream.range(0, 50_000).forEach(each -> venue.order(maker, 1 + each % 5, Side.Buy, 1, PRICE));
 

@@ -22,7 +22,7 @@ public record Administration(
                 new Markets(state, output.feed()),
                 members,
                 firms,
-                new Treasury(state, margin, trading.accountUpdates()),
+                new Treasury(state, margin, trading.cover(), trading.accountUpdates()),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()),
                 new VersionSwitch(state));

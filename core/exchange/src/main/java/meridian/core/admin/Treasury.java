@@ -36,10 +36,10 @@ public final class Treasury {
 
     private long similarReference;
 
-    public Treasury(State state, Margin margin, AccountUpdates updates) {
+    public Treasury(State state, Margin margin, Cover cover, AccountUpdates updates) {
         this.state = state;
         this.margin = margin;
-        this.cover = new Cover(state, margin);
+        this.cover = cover;
         this.updates = updates;
         this.owner = new Account(state.accounts);
     }

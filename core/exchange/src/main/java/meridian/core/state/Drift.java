@@ -34,6 +34,11 @@ public final class Drift {
         return venue.driftLap();
     }
 
+    /** It only grows, and is never 0. */
+    public long lead() {
+        return venue.driftLead();
+    }
+
     /** In {@link #PARTS}. More than {@link #LIMIT} means that there is no telling. */
     public long since(long lap) {
         return venue.driftLead() - lap;
@@ -45,7 +50,14 @@ public final class Drift {
     }
 
     public void onNewMark(Instrument perpetual, long markBefore) {
+        // Not at a book's first move in the lap, or a jump of all the books together would count once for each.
+        if (perpetual.drift() > lap() && lead() - lap() > LONGEST_LAP) {
+            endLap();
+        }
         advance(perpetual, Math.abs(perpetual.referencePrice() - markBefore) * Arithmetic.MILLION, markBefore);
+        if (++marksInLap >= instruments.highestRow()) {
+            endLap();
+        }
     }
 
     public void onFunding(Instrument perpetual, long fundingIndexBefore) {
@@ -57,9 +69,11 @@ public final class Drift {
         moves += move == 0 ? 0 : 1;
         long parts = Math.min(LIMIT, Arithmetic.floor(move, PARTS + PARTS / 4, mark * Arithmetic.MILLION)) + 1;
         perpetual.setDrift(Math.max(perpetual.drift(), lap()) + parts);
-        long lead = Math.max(venue.driftLead(), perpetual.drift());
-        boolean endsLap = ++marksInLap >= instruments.highestRow() || lead - lap() > LONGEST_LAP;
-        venue.setDrift(endsLap ? lead : lap(), lead);
-        marksInLap = endsLap ? 0 : marksInLap;
+        venue.setDrift(lap(), Math.max(lead(), perpetual.drift()));
+    }
+
+    private void endLap() {
+        venue.setDrift(lead(), lead());
+        marksInLap = 0;
     }
 }

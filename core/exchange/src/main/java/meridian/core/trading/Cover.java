@@ -13,51 +13,68 @@ import meridian.core.store.SummedSlabs;
 /**
  * The fund and the fees, less what bankrupt accounts will cost them.
  *
- * <p>A jump in a mark bankrupts accounts without touching them, so every account is examined whenever the marks may have
- * drifted by the <i>reach</i>. In between, only those are that have changed, and, if a mark has moved, those that the reach could bankrupt.
+ * <p>A jump in a mark bankrupts accounts without touching them. So each has a <i>limit</i>, which is how far the {@link Drift} can
+ * lead before its deficit may differ from when it was last examined. It is examined again when that is passed, or it has changed.
+ * Each tick sees to some of those, so that a withdrawal finds few left. None of this shows in an output.
  */
 public final class Cover {
-    private static final long REACH_PARTS = Drift.PARTS / 50;
+    private static final long SHORTEST_ESTIMATED_PARTS = Drift.PARTS / 64;
+    private static final long FORESIGHT_PARTS = Drift.PARTS / 200;
+    /** Accounts and positions together. */
+    private static final int VISITS_PER_TICK = 8_000;
     /** The most by which rounding can change what one position is worth. */
     private static final int ROUNDING_ATOMS = 4;
+
+    private static final long NEVER = 0;
 
     private final State state;
     private final Margin margin;
     private final Account account;
     private final Places places;
-    private final AccountSet nearBankruptcy;
+    private final SummedSlabs limitsByPlace;
+    /** For the 64 IDs of each word of an {@link AccountSet}. */
+    private final SummedSlabs lowestLimits;
+
     private final SummedSlabs deficitsByPlace;
     private long deficits;
-    /** At first too long ago. */
-    private long lap;
-
     private long moves;
+    private int nextWord;
 
-    public Cover(State state, Margin margin) {
+    Cover(State state, Margin margin) {
         this.state = state;
         this.margin = margin;
         this.account = new Account(state.accounts);
         this.places = state.accounts.places;
-        this.nearBankruptcy = new AccountSet(state.store);
+        this.limitsByPlace = new SummedSlabs(state.store);
+        this.lowestLimits = new SummedSlabs(state.store);
         this.deficitsByPlace = new SummedSlabs(state.store);
     }
 
     public long amount() {
-        if (state.drift.since(lap) > REACH_PARTS) {
-            lap = state.drift.lap();
-            for (int place = 1; place <= places.count(); place++) {
-                state.changed.add(places.accountAt(place));
-            }
-        }
-        boolean moved = moves != state.drift.moves();
+        long lead = moves == state.drift.moves() ? NEVER : state.drift.lead();
         moves = state.drift.moves();
-        for (int word = 0; word <= state.accounts.highestRow() / Long.SIZE; word++) {
-            long due = state.changed.getLong(word) | (moved ? nearBankruptcy.getLong(word) : 0);
-            for (; due != 0; due &= due - 1) {
-                examine(word * Long.SIZE + Long.numberOfTrailingZeros(due));
-            }
+        for (int word = 0; word < words(); word++) {
+            examineDue(word, lead);
         }
         return reserves(state) - deficits;
+    }
+
+    void onTick() {
+        long lead = state.drift.lead() + FORESIGHT_PARTS;
+        long mostVisits = state.visits + VISITS_PER_TICK;
+        for (int left = words(); left > 0 && state.visits < mostVisits; left--) {
+            examineDue(nextWord, lead);
+            nextWord = (nextWord + 1) % words();
+        }
+    }
+
+    /** For a state that has just been loaded, which has neither limits nor estimates of margin. */
+    public void examineAll() {
+        for (int place = 1; place <= places.count(); place++) {
+            margin.renew(account.moveTo(places.accountAt(place)));
+            state.changed.add(account.id());
+        }
+        amount();
     }
 
     /** The same figure from a visit to every account, for audits. */
@@ -77,20 +94,76 @@ public final class Cover {
         return state.venue.checked().insuranceFund() + fees;
     }
 
-    private void examine(int id) {
-        state.visits++;
-        state.changed.remove(id);
-        nearBankruptcy.remove(id);
-        long deficit = 0;
-        if (!margin.surelyOutlasts(account.moveTo(id), REACH_PARTS)) {
-            Totals exact = margin.renew(account);
-            long atRisk = Arithmetic.ceil(exact.gross(), REACH_PARTS, Drift.PARTS) + ROUNDING_ATOMS * exact.positions();
-            if (exact.equity() < atRisk) {
-                nearBankruptcy.add(id);
-                deficit = Math.max(0, -exact.equity());
+    private int words() {
+        return state.accounts.highestRow() / Long.SIZE + 1;
+    }
+
+    private void examineDue(int word, long lead) {
+        long lowest = lowestLimits.getLong(word);
+        long due = state.changed.getLong(word);
+        if (lowest != NEVER && lowest < lead) {
+            lowest = NEVER;
+            for (int id = word * Long.SIZE; id < (word + 1) * Long.SIZE; id++) {
+                long limit = limitsByPlace.getLong(places.of(id));
+                boolean passed = limit != NEVER && limit < lead;
+                due |= passed ? 1L << id : 0;
+                lowest = passed ? lowest : sooner(lowest, limit);
             }
         }
-        deficits += deficit - deficitsByPlace.getLong(places.of(id));
-        deficitsByPlace.setLong(places.of(id), deficit);
+        if (due != 0 || lowest != lowestLimits.getLong(word)) {
+            for (; due != 0; due &= due - 1) {
+                lowest = sooner(lowest, examine(word * Long.SIZE + Long.numberOfTrailingZeros(due)));
+            }
+            lowestLimits.setLong(word, lowest);
+        }
+    }
+
+    private static long sooner(long limit, long other) {
+        return limit == NEVER || other == NEVER ? limit + other : Math.min(limit, other);
+    }
+
+    /** Returns its new limit. */
+    private long examine(int id) {
+        state.visits++;
+        state.changed.remove(id);
+        account.moveTo(id);
+        long limit = NEVER;
+        long deficit = 0;
+        if (account.isFlat()) {
+            deficit = Math.max(0, -state.balances.unheld(id, MARGIN_ASSET));
+        } else {
+            long parts = estimatedReach();
+            if (parts == 0) {
+                Totals exact = margin.renew(account);
+                parts = reach(exact);
+                deficit = Math.max(0, -exact.equity());
+            }
+            limit = state.drift.lap() + parts;
+        }
+        int place = places.of(id);
+        limitsByPlace.setLong(place, limit);
+        deficits += deficit - deficitsByPlace.getLong(place);
+        deficitsByPlace.setLong(place, deficit);
+        return limit;
+    }
+
+    /** Is 0 if the estimate of its margin promises too little. It visits no position. */
+    private long estimatedReach() {
+        for (long parts = Drift.LIMIT; parts >= SHORTEST_ESTIMATED_PARTS; parts /= 2) {
+            if (margin.surelyOutlasts(account, parts)) {
+                return parts;
+            }
+        }
+        return 0;
+    }
+
+    /** How far the marks can drift without bankrupting it. */
+    private static long reach(Totals exact) {
+        long spare = exact.equity() - (long) ROUNDING_ATOMS * exact.positions();
+        return spare <= 0
+                ? 0
+                : spare >= exact.gross()
+                        ? Drift.LIMIT
+                        : Math.min(Drift.LIMIT, Arithmetic.floor(spare, Drift.PARTS, exact.gross()));
     }
 }

@@ -14,7 +14,6 @@ import meridian.core.state.Positions;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.store.Numbers;
-import meridian.core.store.Places;
 
 /**
  * Cross margin over all of an account's perpetuals.
@@ -26,9 +25,6 @@ import meridian.core.store.Places;
  * So the estimate never shows in an output.
  */
 public final class Margin {
-    private static final int ACCOUNTS_PER_TICK = 512;
-    private static final int POSITIONS_PER_TICK = 2_000;
-
     private final State state;
     private final Account asked;
     private final Position visited;
@@ -38,7 +34,6 @@ public final class Margin {
     private final Drift drift;
     private final Totals totals = new Totals();
     private final Renewals renewals;
-    private int refreshedPlace;
 
     public Margin(State state) {
         this.state = state;
@@ -113,27 +108,6 @@ public final class Margin {
     /** Whether it has an exposure on a book whose index is not trusted. */
     public boolean isUnpriced(int account) {
         return state.distrusted.isUnpriced(account);
-    }
-
-    /** Renews a few estimates that are growing old, so that no withdrawal has to renew them all at once. */
-    public void refreshSome() {
-        refresh(ACCOUNTS_PER_TICK, POSITIONS_PER_TICK);
-    }
-
-    /** For a state that has just been loaded, and so has no estimates. */
-    public void refreshAll() {
-        refresh(Integer.MAX_VALUE, Integer.MAX_VALUE);
-    }
-
-    private void refresh(int mostAccounts, int mostPositions) {
-        Places places = state.accounts.places;
-        int visited = 0;
-        for (int left = Math.min(mostAccounts, places.count()); left > 0 && visited < mostPositions; left--) {
-            refreshedPlace = refreshedPlace % places.count() + 1;
-            if (asked.moveTo(places.accountAt(refreshedPlace)).age(drift) > Drift.LIMIT / 2) {
-                visited += renew(asked).positions();
-            }
-        }
     }
 
     /** Whether at least this much of the asset is free. */

@@ -12,7 +12,7 @@ public record Trading(
         Liquidations liquidations,
         Delisting delisting,
         AccountUpdates accountUpdates,
-        Margin margin) {
+        Cover cover) {
 
     public static Trading of(State state, Margin margin, Output output) {
         Risk risk = new Risk(state, margin);
@@ -31,7 +31,7 @@ public record Trading(
                 new Liquidations(state, margin, cancels, massCancels, matching, deleveraging, shortfalls, updates),
                 new Delisting(state, cancels, settlement),
                 updates,
-                margin);
+                new Cover(state, margin));
     }
 
     /** Carries on with whatever was too large for one record. */
@@ -39,6 +39,6 @@ public record Trading(
         massCancels.onTick();
         delisting.onTick();
         liquidations.onTick();
-        margin.refreshSome();
+        cover.onTick();
     }
 }
