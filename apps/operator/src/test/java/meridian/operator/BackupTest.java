@@ -72,6 +72,8 @@ class BackupTest extends BackupScene {
         assertThat(newestTimeline())
                 .extracting(TimelineView::cause, TimelineView::firstSequence)
                 .containsExactly(TimelineCause.Restored, end + 1);
+        assertThat(Shell.succeedInTime(cluster.directory(), "order buy 0.01 BTC-USD 55000 --session 12"))
+                .contains("rests in the book");
         whileBobTrades(cluster, () -> succeed("deposit 11 1 USD --reference after"));
         awaitHistory();
         assertThat(succeed("fills 11")).contains("BTC-USD");

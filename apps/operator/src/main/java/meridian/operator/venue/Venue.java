@@ -10,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import meridian.client.OperatorClient;
 import meridian.client.Response;
@@ -57,7 +58,11 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     }
 
     public TraderClient trader(long firstResponse, Consumer<Response> listener) {
-        return TraderClient.connect(session().resumingFrom(firstResponse), PATIENCE, listener);
+        return trader(session -> session.resumingFrom(firstResponse), listener);
+    }
+
+    public TraderClient trader(UnaryOperator<SessionConfig> adjustment, Consumer<Response> listener) {
+        return TraderClient.connect(adjustment.apply(session()), PATIENCE, listener);
     }
 
     /** Logs in, makes one operator's request, and returns its sequence number. */

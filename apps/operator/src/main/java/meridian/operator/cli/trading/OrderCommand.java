@@ -3,6 +3,7 @@ package meridian.operator.cli.trading;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.client.Decimals;
 import meridian.client.Order;
 import meridian.client.Response;
@@ -54,7 +55,8 @@ public final class OrderCommand extends TraderCommand {
         Order order = order(instrument);
         List<Response> responses = new CopyOnWriteArrayList<>();
         Response.OrderAccepted accepted;
-        try (TraderClient trader = venue.trader(responses::add)) {
+        AtomicReference<String> timeline = new AtomicReference<>("");
+        try (TraderClient trader = venue.trader(session -> session.onTimeline(timeline::set), responses::add)) {
             accepted = Venue.outcome(trader.place(order));
             out().printf(
                             "Order %d accepted at sequence %d: %s %s %s at %s%n",
@@ -69,7 +71,8 @@ public final class OrderCommand extends TraderCommand {
         if (openQuantity(accepted, responses) > 0) {
             // With cancel-on-disconnect our own logout has cancelled it, which only the responses after that can tell.
             long unread = responses.get(responses.size() - 1).header().number() + 1;
-            try (TraderClient trader = venue.trader(unread, responses::add)) {
+            try (TraderClient trader =
+                    venue.trader(session -> session.resumingFrom(unread, timeline.get()), responses::add)) {
                 awaitEarlierResponses(trader);
             }
         }
