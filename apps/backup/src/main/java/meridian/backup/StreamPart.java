@@ -14,13 +14,24 @@ import meridian.stream.block.Block;
 import net.jpountz.lz4.LZ4FrameInputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 
-/**
- * Consecutive blocks of the stream, as one LZ4 frame with a checksum.
- *
- * @param chains by node ID, the hash that each matching replica had after the last record. It lacks those that could not say
- * @param length how much of the array the blocks fill
- */
-public record StreamPart(Map<Integer, Long> chains, byte[] blocks, int length) {
+/** Consecutive blocks of the stream, as one LZ4 frame with a checksum. */
+public final class StreamPart {
+    private final Map<Integer, Long> chains;
+    private final byte[] blocks;
+    private final int length;
+
+    /** @param length how much of the array the blocks fill */
+    public StreamPart(Map<Integer, Long> chains, byte[] blocks, int length) {
+        this.chains = chains;
+        this.blocks = blocks;
+        this.length = length;
+    }
+
+    /** By node ID, the hash that each matching replica had after the last record. It lacks those that could not say. */
+    public Map<Integer, Long> chains() {
+        return chains;
+    }
+
     public byte[] encode() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream(length / 2);
         try (DataOutputStream out = new DataOutputStream(new LZ4FrameOutputStream(

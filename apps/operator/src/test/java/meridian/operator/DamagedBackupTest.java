@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -43,10 +42,8 @@ class DamagedBackupTest extends BackupScene {
 
         Path last = backup.resolve(Names.of(parts.get(parts.size() - 1)));
         StreamPart contents = StreamPart.decode(Files.readAllBytes(last)).orElseThrow();
-        Map<Integer, Long> otherHashes = new HashMap<>(contents.chains());
-        otherHashes.replaceAll((witness, chain) -> chain + 1);
-        assertThat(lastGoodWith(last, new StreamPart(otherHashes, contents.blocks(), contents.length()).encode()))
-                .isBetween(1L, end - 1);
+        contents.chains().replaceAll((witness, chain) -> chain + 1);
+        assertThat(lastGoodWith(last, contents.encode())).isBetween(1L, end - 1);
 
         // A flipped bit is refused, or lies where nothing reads it.
         SplittableRandom random = new SplittableRandom(1);

@@ -78,8 +78,8 @@ final class S3Place implements Place {
                 .uploadId();
         List<CompletedPart> parts = new ArrayList<>();
         try (InputStream in = Files.newInputStream(file)) {
-            for (byte[] bytes; (bytes = in.readNBytes(UPLOAD_PART_BYTES)).length > 0; ) {
-                parts.add(uploadPart(key, upload, parts.size() + 1, bytes));
+            for (long left = Files.size(file); left > 0; left -= UPLOAD_PART_BYTES) {
+                parts.add(uploadPart(key, upload, parts.size() + 1, in.readNBytes(UPLOAD_PART_BYTES)));
             }
         }
         call(() -> client.completeMultipartUpload(request ->

@@ -57,9 +57,12 @@ final class Sources implements AutoCloseable {
     void download(LongFunction<CompletableFuture<byte[]>> partAt, Path file) throws IOException {
         try (OutputStream out = Files.newOutputStream(file)) {
             long offset = 0;
-            for (byte[] part; (part = await(partAt.apply(offset))).length > 0; offset += part.length) {
+            byte[] part;
+            do {
+                part = await(partAt.apply(offset));
                 out.write(part);
-            }
+                offset += part.length;
+            } while (part.length > 0);
         }
     }
 

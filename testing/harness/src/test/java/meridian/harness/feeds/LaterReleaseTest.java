@@ -113,7 +113,7 @@ class LaterReleaseTest {
 
     /** Null if the packets hold none. */
     private static RefusalReason refusalIn(ByteBuffer packets) {
-        UnsafeBuffer bytes = new UnsafeBuffer(packets.array());
+        UnsafeBuffer bytes = new UnsafeBuffer(packets);
         for (int at = 0; at < packets.position(); at += Short.BYTES + packets.getShort(at)) {
             int message = at + PACKET_HEADER_BYTES;
             if (packets.get(message - 1) == Soup.SEQUENCED_DATA

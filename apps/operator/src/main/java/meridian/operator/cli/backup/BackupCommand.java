@@ -64,7 +64,7 @@ public final class BackupCommand extends ClusterCommand {
         try (Place place = Place.named(to, System.getenv())) {
             Backup backup = new Backup(
                     cluster, TextFile.read(target.file()), () -> new NettyNetwork(Past.nodeIdentity(cluster)), place);
-            if (continuous == null) {
+            if (continuous == null || !continuous.on) {
                 Manifest taken = backup.takeOnce();
                 out().printf(
                                 "The backup in %s has the records from %d to %d, at %s.%n",
