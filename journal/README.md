@@ -507,6 +507,8 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [T3](bugs/T3-a-login-at-the-start-of-an-outage.md) A login at the start of a long outage was told to give up
 - [T4](bugs/T4-term-and-vote-could-race.md) Term and vote could change under two different locks
 - [T5](bugs/T5-a-failed-election-or-handover-stuck.md) A failed handover or election could stop the venue
+- [T7](bugs/T7-a-pause-of-the-machine-deposed-the-leader.md) A pause of the whole machine deposed the leader, and failed `MemberChangeTest`
+- [T8](bugs/T8-slow-members-never-finished-an-election.md) Slow members never finished an election, and `DurabilityTest`'s tracer starved them
 - [U1](bugs/U1-another-transfer-passed-for-a-repeat.md) Another transfer under a used reference got the answer of a true repeat
 - [U2](bugs/U2-a-padded-reference-paid-again.md) A reference with a blank before or after it paid again
 - [U3](bugs/U3-a-restored-venue-forgot-silently.md) A restored venue let a client keep a fill that no longer existed

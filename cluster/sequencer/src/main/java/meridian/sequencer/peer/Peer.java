@@ -116,6 +116,9 @@ public final class Peer implements LinkHandler {
     }
 
     void maintain(long newNowNanos) {
+        // A member that was itself asleep cannot say that the peer was silent.
+        boolean slept = link != null && newNowNanos - nowNanos > SILENCE_NANOS / 2;
+        heardNanos += slept ? newNowNanos - nowNanos - SILENCE_NANOS / 2 : 0;
         nowNanos = newNowNanos;
         if (justHeard) {
             justHeard = false;

@@ -63,9 +63,9 @@ final class Blanks implements AutoCloseable {
 
     @Override
     public void close() {
-        CompletableFuture<SegmentFile> unused = blank;
-        if (unused != null) {
-            unused.thenAccept(CloseHelper::quietClose);
+        CompletableFuture<SegmentFile> last = blank;
+        if (last != null) {
+            var unused = last.thenAccept(CloseHelper::quietClose); // A failure to make it has been logged.
         }
     }
 }

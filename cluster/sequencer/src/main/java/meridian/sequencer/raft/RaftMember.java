@@ -33,6 +33,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private static final long MARK_FORCED_NANOS = 250_000_000;
 
     private static final long URGE_AGAIN_NANOS = 10_000_000;
+    private static final long QUORUM_REVIEW_NANOS = 50_000_000;
 
     private final Node node;
     private final Peers peers;
@@ -57,6 +58,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private boolean everOpened;
     private long caughtUpIndex = Long.MAX_VALUE;
     private long markForcedNanos;
+    private long quorumReviewedNanos;
     private CompletableFuture<Void> markForced = CompletableFuture.completedFuture(null);
 
     /** The newest server, even while it is withheld from use. Guarded by this. */
@@ -96,6 +98,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
                 new DiskStall(node.clock()),
                 TimeUnit.MICROSECONDS.toNanos(node.cluster().get(Setting.SPIN_US)));
         markForcedNanos = node.clock().nanoTime();
+        quorumReviewedNanos = markForcedNanos;
         lane = new SlowLane(node.background());
         opener = new Opener(
                 node,
@@ -221,6 +224,13 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             node.halt("a call into Ratis does not end, so this member could never take part again: " + stuck.get());
         }
         int work = replication.doWork(nowNanos);
+        if (open != null && nowNanos - quorumReviewedNanos >= QUORUM_REVIEW_NANOS) {
+            quorumReviewedNanos = nowNanos;
+            long term = open.term();
+            if (open.leads() && lane.isIdle() && replication.isCutOff(open.membership())) {
+                lane.add(() -> open.stepDown(term), () -> {});
+            }
+        }
         settledLives.follow();
         if (markedLost) {
             unmarkOnceCaughtUp(open);

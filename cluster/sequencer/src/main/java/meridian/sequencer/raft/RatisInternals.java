@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import meridian.platform.config.ConfigException;
@@ -18,14 +20,17 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
+import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.MemoizedSupplier;
+import org.apache.ratis.util.Timestamp;
 
 /**
  * The places where we reach past Ratis's API. One gives it our {@link DiskLog}, and three change which thread runs a step; {@code journal/137}
- * and {@code 350} say why. Two let a member vote where Raft does and Ratis would not ({@code docs/sequencer.md}). The rest are
+ * and {@code 350} say why. Two let a member vote where Raft does and Ratis would not ({@code docs/sequencer.md}). Two leave it to us to judge whether a leader is cut off. The rest are
  * the steps of an {@link Election}.
  */
 final class RatisInternals {
@@ -44,6 +49,11 @@ final class RatisInternals {
     private static final Method SET_MEMBERS = method(IMPL + "ServerState", "setRaftConf", LogEntryProto.class);
     private static final Method UPDATE_COMMIT_SOON = method(IMPL + "RaftServerImpl", "submitUpdateCommitEvent");
     private static final Method UPDATE_COMMIT = method(IMPL + "LeaderStateImpl", "updateCommit");
+
+    private static final Field PAUSE_MONITOR =
+            field(IMPL + "RaftServerProxy", "pauseMonitor", JvmPauseMonitor.class.getName());
+    private static final Field LAST_ANSWER =
+            field(IMPL + "FollowerInfoImpl", "lastRpcResponseTime", AtomicReference.class.getName());
 
     private static final Field STATE = field(IMPL + "RaftServerImpl", "state", IMPL + "ServerState");
     private static final Method START_AS_PEER = method(IMPL + "RaftServerImpl", "startAsPeer", RaftPeerRole.class);
@@ -111,6 +121,18 @@ final class RatisInternals {
         call(UPDATE_COMMIT, leader);
     }
 
+    /** It would have a leader step down after a pause, even one of the whole machine. If the others ran on, they have elected anyway. */
+    static void stopPauseMonitor(RaftServer server) {
+        ((JvmPauseMonitor) read(PAUSE_MONITOR, server)).stop();
+    }
+
+    /** Ratis would count the leader's own pause as this follower's silence, and step down. {@link Replication} judges in its place. */
+    @SuppressWarnings("unchecked")
+    static void neverTakeForSilent(FollowerInfo follower) {
+        ((AtomicReference<Timestamp>) read(LAST_ANSWER, follower))
+                .set(Timestamp.currentTime().addTimeMs(TimeUnit.DAYS.toMillis(36_500)));
+    }
+
     /** Ratis opens the log of a member that is joining or leaving in a state that refuses every vote until a leader speaks. */
     static void startAsFollower(RaftServer.Division division) {
         call(START_AS_PEER, division, RaftPeerRole.FOLLOWER);
@@ -125,7 +147,7 @@ final class RatisInternals {
     }
 
     /** The caller holds the division's lock. */
-    static void follow(RaftServer.Division division, long term, String reason) {
+    static void follow(RaftServer.Division division, long term, Object reason) {
         call(FOLLOW, division, term, false, reason);
     }
 

@@ -30,14 +30,19 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One life of a Ratis server, in our terms. Any thread may call. */
 public final class RatisServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisServer.class);
+
     /** A report is some tens of milliseconds old. */
     private static final long CLOSE_BEHIND_ENTRIES = 256;
 
@@ -95,6 +100,7 @@ public final class RatisServer implements AutoCloseable {
         RatisServer fresh = new RatisServer(server, group.getGroupId(), hooks);
         try {
             server.start();
+            RatisInternals.stopPauseMonitor(server);
             fresh.franchise.onOpened();
             fresh.election.start();
         } catch (IOException | RuntimeException e) {
@@ -248,6 +254,16 @@ public final class RatisServer implements AutoCloseable {
         RaftGroupMemberId from = RaftGroupMemberId.valueOf(leader == null ? server.getId() : leader, groupId);
         if (term > 0 && followsIn(term) && last().term() == term) {
             takeOver(takeOverRequest(from, server.getId()));
+        }
+    }
+
+    /** For a leader that no majority answers. */
+    void stepDown(long term) {
+        synchronized (division) {
+            if (leads() && term() == term) {
+                LOG.warn("sequencer {} steps down in term {}: no majority answers it", server.getId(), term);
+                RatisInternals.follow(division, term, LeaderState.StepDownReason.LOST_MAJORITY_HEARTBEATS);
+            }
         }
     }
 

@@ -3,7 +3,6 @@ package meridian.sequencer.raft;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import org.apache.ratis.RaftConfigKeys;
@@ -18,18 +17,14 @@ final class RatisSettings {
     private RatisSettings() {}
 
     static RaftProperties of(Node node, Path directory) {
-        ClusterConfig cluster = node.cluster();
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
         properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisPlugin.class.getName());
 
         // LeaderWatch starts elections. Ratis's own timers are its fallback, and keep out of its way.
-        long timeoutMillis = cluster.get(Setting.ELECTION_TIMEOUT_MS);
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(shortestTimerMillis(node)));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(timeoutMillis * 5 / 2));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMillis * 5 / 2));
-        // By default a server that was frozen for a minute shuts down for good.
-        properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(longestTimerMillis(node)));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(longestTimerMillis(node)));
         // Ratis lets a newcomer vote only once it has the entry that admits it, so it must be close behind by then.
         RaftServerConfigKeys.setStagingCatchupGap(properties, 16);
         // A newcomer that is silent for this long is not added.
@@ -47,6 +42,10 @@ final class RatisSettings {
 
     static long shortestTimerMillis(Node node) {
         return node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 2;
+    }
+
+    static long longestTimerMillis(Node node) {
+        return node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 5 / 2;
     }
 
     /** Starting a segment stops a member's log for some milliseconds. With sizes of their own, the others carry on. */

@@ -1,9 +1,11 @@
 package meridian.sequencer.raft;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import meridian.sequencer.rejoin.Membership;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -30,6 +32,17 @@ final class Replication {
         for (Replicator replicator : replicators) {
             replicator.commit();
         }
+    }
+
+    /** Whether so many followers have fallen silent that the rest make no majority with the leader. */
+    boolean isCutOff(Membership members) {
+        List<Integer> answering = new ArrayList<>(members.everybody());
+        for (Replicator replicator : replicators) {
+            if (replicator.isSilent()) {
+                answering.remove(Integer.valueOf(Protos.nodeId(replicator.getFollowerId())));
+            }
+        }
+        return !members.isMajority(answering);
     }
 
     long idleNanos(long nowNanos) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Link;
@@ -49,7 +50,7 @@ final class Replicator extends LogAppenderBase {
     /** How soon a follower that was still writing is probed again. */
     private static final long PROBE_AGAIN_NANOS = 2_000_000;
 
-    private static final long AWAY_MILLIS = 5_000;
+    private static final long AWAY_NANOS = 5_000_000_000L;
 
     /** Empty for a member that the cluster file no longer lists. */
     private final Optional<Peer> peer;
@@ -59,6 +60,7 @@ final class Replicator extends LogAppenderBase {
     private final Node node;
     private final long term;
     private final long heartbeatNanos;
+    private final long patienceNanos;
     private final RaftRpcRequestProto envelope;
 
     private volatile boolean started;
@@ -67,6 +69,11 @@ final class Replicator extends LogAppenderBase {
     /** How far the follower's log goes, and once probing is over, how far it is on disk. */
     private volatile long reachedIndex = Long.MAX_VALUE;
 
+    /** How long the follower has not answered, without any time for which this thread stood still. */
+    private volatile long silentNanos;
+
+    private long cycleNanos;
+    private boolean voter;
     private Link link;
     private boolean probing;
     private long nextIndex;
@@ -92,6 +99,8 @@ final class Replicator extends LogAppenderBase {
         peer = peers.find(Protos.nodeId(follower.getId()));
         this.node = node;
         reviewedNanos = node.clock().nanoTime();
+        cycleNanos = reviewedNanos;
+        patienceNanos = TimeUnit.MILLISECONDS.toNanos(RatisSettings.longestTimerMillis(node));
         term = division.getInfo().getCurrentTerm();
         heartbeatNanos = node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000 / 8;
         // Ratis echoes its call ID, which so tells our answers from those to an earlier term on the same link.
@@ -115,6 +124,12 @@ final class Replicator extends LogAppenderBase {
     }
 
     int doWork(long nowNanos) {
+        silentNanos = silentNanos + Math.min(Math.abs(nowNanos - cycleNanos), patienceNanos / 5);
+        cycleNanos = nowNanos;
+        if (!voter && isRunning() && !getLeaderState().isFollowerBootstrapping(getFollower())) {
+            voter = true;
+            RatisInternals.neverTakeForSilent(getFollower());
+        }
         dismissIfRemoved();
         reviewSilentNewcomer(nowNanos);
         Link open = peer.map(Peer::link).orElse(null);
@@ -311,7 +326,10 @@ final class Replicator extends LogAppenderBase {
             if (!isRunning() || reply.getServerReply().getCallId() != term) {
                 return;
             }
-            getFollower().updateLastRpcResponseTime();
+            silentNanos = 0;
+            if (!voter) {
+                getFollower().updateLastRpcResponseTime();
+            }
             if (reply.getTerm() > term) {
                 getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
             } else if (frame.call() > staleUpToCall && reply.getResult() != AppendResult.NOT_LEADER) {
@@ -358,7 +376,11 @@ final class Replicator extends LogAppenderBase {
     }
 
     private boolean isAway() {
-        return getFollower().getLastRpcResponseTime().elapsedTimeMs() >= AWAY_MILLIS;
+        return silentNanos >= AWAY_NANOS;
+    }
+
+    boolean isSilent() {
+        return isRunning() && silentNanos >= patienceNanos;
     }
 
     boolean isStopped() {

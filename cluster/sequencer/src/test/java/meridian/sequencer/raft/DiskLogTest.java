@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import meridian.sequencer.rejoin.Position;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -139,7 +140,7 @@ class DiskLogTest {
         CompletableFuture<Long> replacement = log.appendEntry(input(2, 1, random));
         writes.release();
         while (writes.availablePermits() > 0) {
-            Thread.yield();
+            LockSupport.parkNanos(100_000);
         }
         awaitHeldUp();
 
@@ -155,7 +156,7 @@ class DiskLogTest {
     void aCopyIsAnsweredOnlyOnceTheOriginalIsOnDisk() {
         LogEntryProto entry = input(1, 0, new Random(1));
         writes.drainPermits();
-        log.appendEntry(entry);
+        CompletableFuture<Long> original = log.appendEntry(entry);
 
         CompletableFuture<Long> copy = log.appendEntry(entry);
 
@@ -163,6 +164,7 @@ class DiskLogTest {
         assertThat(copy).isNotDone();
         writes.release();
         assertThat(copy.join()).isZero();
+        assertThat(original).isCompleted();
     }
 
     @Test
@@ -207,7 +209,7 @@ class DiskLogTest {
 
     private void awaitHeldUp() {
         while (!writes.hasQueuedThreads()) {
-            Thread.yield();
+            LockSupport.parkNanos(100_000);
         }
     }
 
