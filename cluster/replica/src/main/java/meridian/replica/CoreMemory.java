@@ -57,6 +57,6 @@ final class CoreMemory {
         footprintBytes = core.footprintBytes();
         roomBytes = core.roomBytes();
         heapNeededBytes = core.heapNeededBytes();
-        keeper.poll(nowNanos, stateBytes);
+        keeper.poll(nowNanos, stateBytes, core.sequence());
     }
 }

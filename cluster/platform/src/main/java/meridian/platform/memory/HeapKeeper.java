@@ -11,6 +11,11 @@ import meridian.platform.Node;
 public final class HeapKeeper {
     static final long LEAST_ALLOWANCE_BYTES = 192L << 20;
 
+    /** A rush makes garbage of outgrown buffers, and is the worst time to stop. Most are over before this many allowances (journal/361). */
+    static final int ALLOWANCES_IN_A_RUSH = 4;
+
+    static final long RUSH_RECORDS_PER_SECOND = 100_000;
+
     private static final long LOOK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Twins gather garbage at the same rate, and must not stop together. Busy ones are kept apart by their {@link Turn}. */
@@ -23,6 +28,7 @@ public final class HeapKeeper {
     private final long allowanceBytes;
     private boolean shrinkDue = true; // Starting leaves garbage too.
     private long lookedNanos;
+    private long lookedRecords;
     private long settledBytes;
     private volatile long collections;
 
@@ -47,15 +53,19 @@ public final class HeapKeeper {
      * May stop the whole process for a tenth of a second or so.
      *
      * @param stateBytes what is known to be alive, so that its growth is not taken for garbage
+     * @param records how many the node has handled, so that a rush can be told
      */
-    public void poll(long nowNanos, long stateBytes) {
+    public void poll(long nowNanos, long stateBytes, long records) {
         if (!shrinkDue && nowNanos - lookedNanos < LOOK_INTERVAL_NANOS) {
             return;
         }
+        boolean rush = (records - lookedRecords) * 1e9 > (double) RUSH_RECORDS_PER_SECOND * (nowNanos - lookedNanos);
+        long allowedBytes = rush ? ALLOWANCES_IN_A_RUSH * allowanceBytes : allowanceBytes;
         lookedNanos = nowNanos;
+        lookedRecords = records;
         if (shrinkDue) {
             heap.collectAndShrink();
-        } else if (heap.usedBytes() - stateBytes - settledBytes > allowanceBytes && turn.isNow()) {
+        } else if (heap.usedBytes() - stateBytes - settledBytes > allowedBytes && turn.isNow()) {
             heap.collect();
         } else {
             return;

@@ -38,6 +38,27 @@ class HeapKeeperTest {
     }
 
     @Test
+    void aPauseWaitsForTheEndOfARush() {
+        heap.aSecondPasses().garbageBytes += 2 * LEAST_ALLOWANCE_BYTES;
+        heap.recordsPerSecond = 2 * HeapKeeper.RUSH_RECORDS_PER_SECOND;
+        assertThat(heap.aSecondPasses().aSecondPasses().pauses).containsExactly("shrink");
+
+        heap.recordsPerSecond = HeapKeeper.RUSH_RECORDS_PER_SECOND / 2;
+        assertThat(heap.aSecondPasses().pauses).containsExactly("shrink", "collect");
+    }
+
+    @Test
+    void garbageIsBoundedInARushWithoutEnd() {
+        heap.aSecondPasses().recordsPerSecond = 2 * HeapKeeper.RUSH_RECORDS_PER_SECOND;
+        for (int second = 0; second < 1_000; second++) {
+            heap.garbageBytes += MEGABYTE;
+            assertThat(heap.aSecondPasses().garbageBytes)
+                    .isLessThanOrEqualTo(HeapKeeper.ALLOWANCES_IN_A_RUSH * LEAST_ALLOWANCE_BYTES);
+        }
+        assertThat(heap.pauses).containsExactly("shrink", "collect");
+    }
+
+    @Test
     void aGrowingStateCausesNoPause() {
         heap.aSecondPasses().stateBytes += 10 * LEAST_ALLOWANCE_BYTES;
         assertThat(heap.aSecondPasses().pauses).containsExactly("shrink");
@@ -82,6 +103,8 @@ class HeapKeeperTest {
         long stateBytes = 250 * MEGABYTE;
         long otherLiveBytes = 50 * MEGABYTE;
         long garbageBytes = 100 * MEGABYTE;
+        long recordsPerSecond;
+        private long records;
         private long nowNanos;
 
         KeptHeap(int nodeId) {
@@ -94,7 +117,8 @@ class HeapKeeperTest {
 
         KeptHeap aSecondPasses() {
             nowNanos += TimeUnit.SECONDS.toNanos(1);
-            keeper.poll(nowNanos, stateBytes);
+            records += recordsPerSecond;
+            keeper.poll(nowNanos, stateBytes, records);
             return this;
         }
 

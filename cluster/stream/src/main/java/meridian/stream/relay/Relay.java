@@ -56,7 +56,7 @@ public final class Relay implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        heapKeeper.poll(nowNanos, 0);
+        heapKeeper.poll(nowNanos, 0, 0);
         int work = upstream.pull(nowNanos);
 
         work += server.doWork(nowNanos);
