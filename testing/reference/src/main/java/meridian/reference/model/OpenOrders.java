@@ -38,7 +38,7 @@ final class OpenOrders {
 
     void add(Order order) {
         venue.memory.apply(venue.memory.accepting(order));
-        order.session.ordersByRef.put(order.ref, order);
+        order.session.add(order);
         order.account.openOrders++;
         venue.openOrders++;
         if (order.display != 0) {
@@ -51,7 +51,7 @@ final class OpenOrders {
 
     /** For an order that has nothing open any more. */
     void remove(Order order) {
-        order.session.ordersByRef.remove(order.ref);
+        order.session.remove(order);
         order.account.openOrders--;
         venue.openOrders--;
         venue.memory.recount(order.position);

@@ -5,9 +5,13 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.SessionKind;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 final class Session {
+    /** From so many orders on, a mass cancel on one instrument does not look through them all. */
+    static final int MANY_ORDERS = 200;
+
     final int id;
     final SessionKind kind;
     /** Null unless the session is a trader's. */
@@ -45,6 +49,9 @@ final class Session {
     private final long intervalNanos;
 
     private long dueNanos;
+
+    /** The same orders, by instrument and then by reference. Null until there have been many. */
+    private Int2ObjectHashMap<Long2ObjectHashMap<Order>> ordersByInstrument;
 
     Session(
             int id,
@@ -100,8 +107,36 @@ final class Session {
         }
     }
 
+    void add(Order order) {
+        ordersByRef.put(order.ref, order);
+        if (ordersByInstrument != null) {
+            index(order);
+        } else if (ordersByRef.size() >= MANY_ORDERS) {
+            ordersByInstrument = new Int2ObjectHashMap<>();
+            ordersByRef.values().forEach(this::index);
+        }
+    }
+
+    void remove(Order order) {
+        ordersByRef.remove(order.ref);
+        if (ordersByInstrument != null) {
+            indexOf(order.instrument.id).remove(order.ref);
+        }
+    }
+
+    private void index(Order order) {
+        indexOf(order.instrument.id).put(order.ref, order);
+    }
+
+    private Long2ObjectHashMap<Order> indexOf(int instrumentId) {
+        return ordersByInstrument.computeIfAbsent(instrumentId, none -> new Long2ObjectHashMap<>());
+    }
+
     /** In no particular order. */
     Stream<Order> ordersOn(int instrumentId) {
+        if (ordersByInstrument != null && instrumentId != Cancelling.ALL_INSTRUMENTS) {
+            return indexOf(instrumentId).values().stream();
+        }
         return ordersByRef.values().stream()
                 .filter(order -> instrumentId == Cancelling.ALL_INSTRUMENTS || order.instrument.id == instrumentId);
     }

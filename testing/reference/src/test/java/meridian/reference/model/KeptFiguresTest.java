@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +37,26 @@ class KeptFiguresTest {
                                     instrument.perpetual && instrument.status != InstrumentStatus.Delisted)
                             .allMatch(instrument -> instrument.indexIsTrusted(exchange.venue.nowNanos)));
         }
+    }
+
+    @Test
+    void aSessionWithManyOrdersFindsThoseOnOneInstrument() {
+        generator = new SequenceGenerator(1, true, exchange);
+        int mostOrders = 0;
+        for (int records = 3_000; records <= 300_000; records += 3_000) {
+            generator.generateUpTo(records);
+
+            for (Session session : exchange.venue.sessions.values()) {
+                mostOrders = Math.max(mostOrders, session.ordersByRef.size());
+                for (Instrument instrument : exchange.venue.instruments.values()) {
+                    assertThat(session.ordersOn(instrument.id).collect(Collectors.toSet()))
+                            .isEqualTo(session.ordersByRef.values().stream()
+                                    .filter(order -> order.instrument.id == instrument.id)
+                                    .collect(Collectors.toSet()));
+                }
+            }
+        }
+        assertThat(mostOrders).isGreaterThan(Session.MANY_ORDERS);
     }
 
     private void expectFreshSums(Account account) {
