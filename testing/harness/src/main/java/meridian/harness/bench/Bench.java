@@ -61,9 +61,10 @@ public final class Bench {
         LoggerFactory.getILoggerFactory(); // Or the threads that come to start it at once would make it complain.
         try (Workspace workspace = new Workspace(options.data, workload)) {
             progress("running " + workload.name() + "; the logs are in " + workspace.logs());
-            int shares = options.loadProcesses == 0
-                    ? sizing.loadShares()
+            int schedules = options.loadProcesses == 0
+                    ? sizing.schedules()
                     : Math.min(options.loadProcesses, workload.sessions());
+            int shares = options.loadProcesses == 0 && options.loadPort == 0 ? sizing.loadShares() : schedules;
             Path clusterFile = options.cluster;
             // First, since a new cluster is refused where there are logs already.
             LocalCluster local = clusterFile == null ? makeCluster(workspace) : null;
@@ -84,6 +85,7 @@ public final class Bench {
                         + " load processes");
             }
             LoadGenerator load = workspace.hosts(new LoadGenerator(
+                    schedules,
                     shares,
                     sizing.subscriberShares(),
                     sizing.audienceShares(),

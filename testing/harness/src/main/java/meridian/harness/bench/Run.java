@@ -20,7 +20,9 @@ import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.Measurements;
 import meridian.harness.load.RunClock;
 import meridian.harness.load.Step;
+import meridian.harness.report.Figures;
 import meridian.harness.report.Report;
+import meridian.harness.report.Summary;
 import meridian.harness.traffic.Market;
 import meridian.harness.traffic.OfflinePositions;
 import meridian.harness.traffic.Opening;
@@ -88,6 +90,9 @@ final class Run {
         try (Checker checker = new Checker(workspace.evidence(), workload.audience() > 0, workload.accounts());
                 SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.evidence(), checker)) {
             Observations seen = trade(operatorPassword, sequence);
+            Summary.ofPhases(new Figures(timeline, seen.measurements()).phases())
+                    .lines()
+                    .forEach(phase -> progress.accept("not yet checked: " + phase));
             workspace.stopProcesses();
             progress.accept(
                     String.format("checking %,d records", seen.evidence().drainedThrough()));

@@ -25,7 +25,7 @@ record Sizing(Workload workload, int cores, boolean tls) {
     /** About two thirds of what its thread can carry: queues in the generator would be charged to the venue. */
     private static final int RATE_PER_LOAD_SHARE = 37_500;
 
-    /** A thread's writes take the same time however few requests they carry, so more threads would only make more of them (journal/250). */
+    /** Many of their requests share a write (journal/250). */
     private static final int MAKERS_RATE_PER_LOAD_SHARE = 250_000;
 
     private static final int CORES_PER_LOAD_SHARE = 2;
@@ -49,7 +49,15 @@ record Sizing(Workload workload, int cores, boolean tls) {
     private static final int LIGHT_RATE = 10_000;
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
 
+    /** A schedule with makers fills one thread, so it gets two where they fit. Other schedules gain nothing by that (journal/360). */
     int loadShares() {
+        int doubled = 2 * schedules();
+        boolean fit = doubled <= Math.min(cores / CORES_PER_LOAD_SHARE, workload.sessions());
+        return fit && workload.makers() > 0 && needsWarmUp() ? doubled : schedules();
+    }
+
+    /** The traffic depends on this number. */
+    int schedules() {
         int forSessions = Math.max(
                 ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS),
                 ceilDiv(tradersSockets(), MAX_SESSIONS_PER_PROCESS));

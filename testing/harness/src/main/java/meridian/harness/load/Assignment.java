@@ -17,6 +17,7 @@ import meridian.platform.net.Tls;
  * All that a load process needs to know.
  *
  * @param share of that part
+ * @param schedules how many the traders' traffic is drawn as
  * @param recording where to record; null for a process on another machine, which sends its recording at the end
  * @param venueCertificate the authority to trust, in PEM; null for plain TCP
  */
@@ -26,6 +27,7 @@ record Assignment(
         Map<NodeRole, List<Address>> services,
         Part part,
         Share share,
+        int schedules,
         String recording,
         String venueCertificate) {
 

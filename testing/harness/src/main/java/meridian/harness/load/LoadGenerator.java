@@ -48,6 +48,7 @@ public final class LoadGenerator implements AutoCloseable {
     private static final Duration RESULT_PATIENCE = Duration.ofMinutes(2);
 
     private final Path evidence;
+    private final int schedules;
     private final int remotePort;
     private final List<Process> processes = new ArrayList<>();
     private final List<ControlLink> links = new ArrayList<>();
@@ -58,6 +59,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** @param remotePort where processes started by hand on other machines report; 0 to start them here */
     public LoadGenerator(
+            int schedules,
             int shares,
             int subscriberShares,
             int audienceShares,
@@ -71,6 +73,7 @@ public final class LoadGenerator implements AutoCloseable {
         addJobs(Assignment.Part.TRADERS, shares);
         addJobs(Assignment.Part.SUBSCRIBERS, subscriberShares);
         addJobs(Assignment.Part.AUDIENCE, audienceShares);
+        this.schedules = schedules;
         this.remotePort = remotePort;
         this.evidence = evidence;
         door = new ServerSocket(remotePort, jobs.size(), remotePort == 0 ? InetAddress.getLoopbackAddress() : null);
@@ -121,7 +124,7 @@ public final class LoadGenerator implements AutoCloseable {
             String recording = remotePort == 0 ? recording(number).toString() : null;
             links.get(number)
                     .send(new Assignment(
-                            workload, passwords, services, job.part(), job.share(), recording, certificate));
+                            workload, passwords, services, job.part(), job.share(), schedules, recording, certificate));
         }
         door.close();
     }

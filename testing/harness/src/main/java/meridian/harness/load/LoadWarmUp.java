@@ -60,6 +60,7 @@ final class LoadWarmUp {
                     Map.of(NodeRole.GATEWAY, List.of(address)),
                     Assignment.Part.TRADERS,
                     new Share(0, 1),
+                    1,
                     null,
                     null);
             int feedId = Market.PRICE_FEED_SESSION;

@@ -43,9 +43,11 @@ final class Phases {
     private int phaseIndex = -1;
     private long nextReconnectNanos = Long.MAX_VALUE;
 
-    Phases(Workload workload, Share share, Floor floor, Stopwatch stopwatch, List<TraderSession> sessions) {
+    Phases(Assignment assignment, Floor floor, Stopwatch stopwatch, List<TraderSession> sessions) {
+        Workload workload = assignment.workload();
+        Share share = assignment.share();
         timeline = new Timeline(workload.phases());
-        schedule = new Schedule(workload, share);
+        schedule = new Schedule(workload, share, assignment.schedules());
         this.floor = floor;
         this.stopwatch = stopwatch;
         this.sessions = sessions;

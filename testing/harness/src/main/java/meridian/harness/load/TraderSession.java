@@ -213,7 +213,7 @@ final class TraderSession implements SessionListener {
     void askForTurn() {
         if (!awaitsTurn) {
             awaitsTurn = true;
-            floor.turns().giveSoon(this);
+            floor.turns().giveSoon(seat, this);
         }
     }
 }

@@ -59,9 +59,9 @@ final class Traders implements Load {
         gateways = assignment.addresses(NodeRole.GATEWAY, 0);
         flow = new OrderFlow(workload, share);
         Stopwatch stopwatch = new Stopwatch(new Timeline(workload.phases()));
-        Turns turns = new Turns(sessions, traders);
+        Turns turns = new Turns(sessions, traders, share.size(workload.makers()));
         floor = new Floor(flow, recorder, stopwatch, turns, workload.sessions(), workload.historyMessages() == 0);
-        phases = new Phases(workload, share, floor, stopwatch, sessions);
+        phases = new Phases(assignment, floor, stopwatch, sessions);
         offline = new OfflineHolders(assignment, network, floor);
     }
 
@@ -108,8 +108,7 @@ final class Traders implements Load {
             case RUN -> waitNanos = Math.min(waitNanos, phases.doWork(nowNanos - startNanos));
             case WATCH, AWAIT_OUTCOMES, FINISH -> {}
         }
-        floor.turns().give(nowNanos);
-        return waitNanos;
+        return Math.min(waitNanos, floor.turns().give(nowNanos));
     }
 
     /** The cursor counts the sessions, from the first, that have logged in. */

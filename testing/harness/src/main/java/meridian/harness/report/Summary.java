@@ -18,7 +18,7 @@ public final class Summary {
     public static String of(Report report) {
         Formatter out = new Formatter(new StringBuilder(), Locale.ROOT);
         describeTraffic(report, out);
-        describePhases(report, out);
+        out.format("%s", ofPhases(report.phases()));
         describeIncidents(report, out);
         describeTotals(report, out);
         report.marks().forEach(mark -> out.format("Mark          %s%n", mark.inWords()));
@@ -44,9 +44,11 @@ public final class Summary {
         out.format("Memory, MB    %s%n", list(report.maxRssMb()));
     }
 
-    private static void describePhases(Report report, Formatter out) {
+    /** A line for each. */
+    public static String ofPhases(List<Report.PhaseResult> phases) {
+        Formatter out = new Formatter(new StringBuilder(), Locale.ROOT);
         int number = 1;
-        for (Report.PhaseResult phase : report.phases()) {
+        for (Report.PhaseResult phase : phases) {
             out.format(
                     "Phase %-7d %,d/s, %,d/s executed, %s, %,d shed%s%n",
                     number++,
@@ -56,6 +58,7 @@ public final class Summary {
                     phase.shed(),
                     phase.measured() ? "" : " (warm-up)");
         }
+        return out.toString();
     }
 
     private static void describeIncidents(Report report, Formatter out) {

@@ -13,6 +13,8 @@ public final class Schedule {
     private final Timeline timeline;
     private final SplittableRandom random;
     private final Odds[] odds;
+    private final int parts;
+    private final int part;
 
     private int phaseIndex;
     private double steadyNanos;
@@ -24,16 +26,31 @@ public final class Schedule {
     private boolean resent;
 
     public Schedule(Workload workload, Share share) {
+        this(workload, share, share.count());
+    }
+
+    /** @param schedules how many the traffic is drawn as. It divides the number of shares, and any number of shares gives the same traffic */
+    public Schedule(Workload workload, Share share, int schedules) {
+        Share drawn = new Share(share.index() % schedules, schedules);
+        parts = share.count() / schedules;
+        part = share.index() / schedules;
         timeline = new Timeline(workload.phases());
-        random = new SplittableRandom(share.seed(workload.seed(), 1));
+        random = new SplittableRandom(drawn.seed(workload.seed(), 1));
         odds = workload.phases().stream()
-                .map(phase -> new Odds(workload, phase, share))
+                .map(phase -> new Odds(workload, phase, drawn))
                 .toArray(Odds[]::new);
         advance();
     }
 
     /** Moves on to the next request. */
     public void advance() {
+        do {
+            drawNext();
+        } while (trader % parts != part && dueNanos != Long.MAX_VALUE);
+        trader /= parts;
+    }
+
+    private void drawNext() {
         for (; phaseIndex < odds.length; phaseIndex++, steadyNanos = 0) {
             Phase phase = timeline.phase(phaseIndex);
             steadyNanos += odds[phaseIndex].gapNanos(random);

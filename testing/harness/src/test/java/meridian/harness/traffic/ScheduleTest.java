@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import meridian.harness.workload.Mix;
@@ -19,6 +20,12 @@ class ScheduleTest {
     @Test
     void theSameSeedGivesTheSameTraffic() {
         assertThat(intents(steady, 2)).isEqualTo(intents(steady, 2));
+    }
+
+    @Test
+    void moreThreadsSendTheSameTraffic() {
+        assertThat(new HashSet<>(intents(steady, 14, 7))).isEqualTo(new HashSet<>(intents(steady, 7)));
+        assertThat(intents(steady, 14, 7)).hasSameSizeAs(intents(steady, 7));
     }
 
     @Test
@@ -52,10 +59,16 @@ class ScheduleTest {
     }
 
     private static List<Intent> intents(Workload workload, int shares) {
+        return intents(workload, shares, shares);
+    }
+
+    private static List<Intent> intents(Workload workload, int shares, int schedules) {
         List<Intent> intents = new ArrayList<>();
         for (int index = 0; index < shares; index++) {
             Share share = new Share(index, shares);
-            for (Schedule next = new Schedule(workload, share); next.dueNanos() != Long.MAX_VALUE; next.advance()) {
+            for (Schedule next = new Schedule(workload, share, schedules);
+                    next.dueNanos() != Long.MAX_VALUE;
+                    next.advance()) {
                 intents.add(new Intent(next.dueNanos(), share.trader(next.trader()), next.instrumentId(), next.kind()));
             }
         }
