@@ -9,7 +9,10 @@ const print = (kind, body) => console.log(JSON.stringify({ kind, at: Date.now(),
 function follow() {
   const socket = new WebSocket(`${url.replace('http', 'ws')}/v5/public/spot`);
   socket.on('open', () => socket.send(JSON.stringify({ op: 'subscribe', args: ['publicTrade.BTC-USD', 'orderbook.1000.BTC-USD'] })));
-  socket.on('message', (text) => print('message', JSON.parse(text)));
+  socket.on('message', (text) => {
+    print('message', JSON.parse(text));
+    if (JSON.parse(text).success === false) socket.close();
+  });
   socket.on('error', () => {});
   const pings = setInterval(() => socket.readyState === WebSocket.OPEN && socket.send('{"op":"ping"}'), 10_000);
   socket.on('close', (status, reason) => {
