@@ -115,7 +115,7 @@ def judge(venue: Venue, trader: Trader, migrated: float) -> None:
     account = venue("account", "-s", trader.session)
     for book, symbol, opening in (SPOT, "BTC", 10), (PERPETUAL, "BTC-PERP", 0):
         bought = sum(quantity * (3 - 2 * side) for _, _, instrument, side, _, quantity in fills if instrument == book)
-        held = re.findall(rf"^ *{symbol} +(-?[\d.]+)", account, re.MULTILINE) or ["0"]
+        held = re.findall(r"^ *([\d.]+) BTC " if book == SPOT else r"^BTC-PERP +(-?[\d.]+)", account, re.MULTILINE) or ["0"]
         expect(Decimal(held[0]) == opening + Decimal(bought).scaleb(-8), f"{name} holds the {symbol} that its fills say", held[0])
     time.sleep(3)
     reported = Counter("-".join(line.split()[2].split("-")[:2]) for line in lines(venue, "readers", "quickfixj", "data"))
