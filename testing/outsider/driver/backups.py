@@ -12,6 +12,7 @@ import subprocess
 from typing import Any
 
 from acts import act
+
 from cluster import Stuck
 
 EVERY_SECONDS, STORE_PORT, KEY = 2, 8333, "outsider"
