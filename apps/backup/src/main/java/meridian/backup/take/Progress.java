@@ -50,8 +50,10 @@ final class Progress {
         sequence = manifest.sequence();
         digest = manifest.digest();
         timeNanos = manifest.timeNanos();
-        outputAfter = manifest.outputAfter();
-        outputThrough = manifest.outputThrough();
+        if (manifest.outputThrough() > outputThrough) { // The thread that copies output may be further.
+            outputAfter = manifest.outputAfter();
+            outputThrough = manifest.outputThrough();
+        }
     }
 
     /** Whether any of the stream has been stored. Until then the backup may begin again from a later snapshot. */
