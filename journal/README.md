@@ -228,6 +228,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [231](231-resuming-fix-after-lost-history.md) Resuming a FIX session after lost history
 - [235](235-what-makes-two-transfers-the-same.md) What makes two transfers the same
 - [240](240-declared-price-feeds.md) Declared price feeds, and a gate on risk
+- [340](340-clients-that-name-no-timeline.md) Clients that name no timeline
 
 ## Upgrades
 
@@ -235,6 +236,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [228](228-a-scratch-release.md) Proving an upgrade before there is a next release
 - [245](245-migrating-with-the-old-jars.md) Migrating with the old release's jars
 - [246](246-one-cluster-version.md) One cluster version
+- [370](370-what-a-release-must-already-tolerate.md) What a release must already tolerate
+- [371](371-a-commit-in-the-changelog-freezes-a-release.md) A commit in the changelog freezes a release
 
 ## Carrying the crash, and short waits
 
@@ -254,17 +257,27 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [290](290-one-rule-of-admission.md) One rule of admission
 - [291](291-storms-of-connections.md) Storms of connections
 - [292](292-what-is-left-in-a-desk.md) What is left in a desk's processor time
+- [350](350-a-log-of-our-own-under-ratis.md) Ratis gets a log of our own, over the same files
+
+## Backups
+
+- [372](372-backups.md) Backups
+- [373](373-no-standby-site-in-0-3-0.md) No standby site in 0.3.0
 
 ## History and the web
 
 - [232](232-the-history-role.md) A history role that nobody waits for
 - [233](233-the-web-server-is-a-client.md) The web server is a client of the venue
+- [390](390-one-fix-session-layer.md) One FIX session layer
 
 ## The build, and the check of the promises
 
 - [204](204-a-quick-build.md) A quicker build
 - [300](300-the-check-of-release-0-3-0.md) The check of release 0.3.0
 - [301](301-runs-of-the-outsider-for-0-3-0.md) Runs of the outsider for 0.3.0
+- [380](380-the-check-before-release-0-3-0.md) The check before release 0.3.0
+- [382](382-faults-of-the-first-design.md) Faults of the first design
+- [383](383-results-of-the-promises-before-0-3-0.md) Results of the promises before 0.3.0
 
 ## Bugs
 
@@ -327,7 +340,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [D25](bugs/D25-a-late-append-undid-a-change-of-members.md) A late copy of an append made a sequencer forget a change of members that its log still held
 - [D26](bugs/D26-an-override-dropped-a-silent-survivors-history.md) `override` ended history at nothing if the last sound sequencer was silent for half a second
 - [D27](bugs/D27-another-clusters-disk-won-an-election.md) One sequencer on another cluster's disk could overwrite two sound ones
-- [D28](bugs/D28-venue-time-stood-still.md) Venue time stands still after the clocks have stepped back
+- [D28](bugs/D28-venue-time-stood-still.md) Venue time stood still after the clocks had stepped back
 - [D29](bugs/D29-an-override-went-by-an-emptied-foreign-disk.md) `override` went by what a foreign disk had said before it was emptied
 - [D30](bugs/D30-put-back-took-a-foreign-relays-history.md) `put-back` took another history from a relay, over a sound log
 - [D31](bugs/D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) A foreign relay kept a sequencer from catching up
@@ -416,6 +429,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
 - [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
 - [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
+- [O37](bugs/O37-long-round-trips-starved-the-venue.md) Long round trips made the desks starve a venue that had time to spare
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -528,3 +542,9 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [U17](bugs/U17-nothing-froze-withdrawals.md) An account under the kill switch could still be withdrawn from
 - [U18](bugs/U18-every-release-had-one-name.md) Every release had the same name, and the build failed on JDK 25
 - [U19](bugs/U19-a-command-logged-a-program-out.md) A staff command logged the custody program out
+- [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
+- [U21](bugs/U21-a-nameless-client-resumed-across-a-loss.md) A client that named no timeline resumed across lost history
+- [U30](bugs/U30-no-command-worked-without-a-risk-replica.md) With no risk replica, a trader could not close from the command line
+- [V1](bugs/V1-an-upgraded-sequencer-diverged.md) An upgraded sequencer diverged
+- [V2](bugs/V2-two-releases-could-not-feed-one-front-end.md) Replicas of two releases could not feed one front end
+- [V3](bugs/V3-an-order-failed-after-a-restore.md) After a restore, `meridian order` failed although its order rested
