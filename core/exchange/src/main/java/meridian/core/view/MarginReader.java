@@ -1,11 +1,14 @@
 package meridian.core.view;
 
+import static meridian.core.store.Table.NONE;
+
 import java.util.ArrayList;
 import java.util.List;
 import meridian.core.state.Account;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.Instrument;
+import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
@@ -21,10 +24,19 @@ import meridian.protocol.sbe.DiskLevel;
 public final class MarginReader {
     private static final int FINISHED = Integer.MAX_VALUE;
 
+    private static final int MOST_ORDERS_COUNTED = 128;
+
+    @FunctionalInterface
+    public interface Wanted {
+        /** How much of the longs (1) or shorts (-1) of a perpetual somebody would like to see closed. */
+        long quantity(int instrumentId, int sign);
+    }
+
     private final State state;
     private final TouchedAccounts touched;
     private final Account account;
     private final Position position;
+    private final Order order;
     private long nextChange;
     private int nextPlace = 1;
 
@@ -33,6 +45,7 @@ public final class MarginReader {
         touched = state.touched;
         account = new Account(state.accounts);
         position = new Position(state.positions);
+        order = new Order(state.orders);
         nextChange = touched.follow();
     }
 
@@ -52,7 +65,7 @@ public final class MarginReader {
         return nextChange == touched.count() && nextPlace == FINISHED;
     }
 
-    public List<PerpetualView> perpetuals() {
+    public List<PerpetualView> perpetuals(Wanted wanted) {
         List<PerpetualView> perpetuals = new ArrayList<>();
         long nowNanos = state.venue.checked().lastTimeNanos();
         for (int id = 1; id <= state.instruments.highestRow(); id++) {
@@ -63,8 +76,8 @@ public final class MarginReader {
                         book.markPrice(),
                         book.fundingIndex(),
                         terms(book),
-                        side(book, 1, nowNanos),
-                        side(book, -1, nowNanos),
+                        side(book, 1, wanted, nowNanos),
+                        side(book, -1, wanted, nowNanos),
                         book.openInterest()));
             }
         }
@@ -82,12 +95,29 @@ public final class MarginReader {
                 perpetual.liquidationFeeBps());
     }
 
-    private PerpetualView.Side side(Instrument perpetual, int sign, long nowNanos) {
-        long reach = Arithmetic.bps(perpetual.markPrice(), 2L * perpetual.maintenanceMarginBps() / 5);
+    private PerpetualView.Side side(Instrument perpetual, int sign, Wanted wanted, long nowNanos) {
         return new PerpetualView.Side(
                 state.positions.holders.count(perpetual.id(), sign),
                 state.storage.diskLevel() != DiskLevel.Full && perpetual.allowsLiquidating(sign, nowNanos),
-                state.books.crosses(perpetual, Sides.closing(sign), perpetual.markPrice() - sign * reach));
+                depth(perpetual, sign, wanted.quantity(perpetual.id(), sign)));
+    }
+
+    /** A side with too many orders to count is taken to have enough. */
+    private long depth(Instrument perpetual, int sign, long wanted) {
+        long mark = perpetual.markPrice();
+        long limit = mark - sign * Arithmetic.bps(mark, 2L * perpetual.maintenanceMarginBps() / 5);
+        if (!state.books.crosses(perpetual, Sides.closing(sign), limit)) {
+            return 0;
+        }
+        long depth = 0;
+        int row = wanted == 0 ? NONE : state.books.first(perpetual.side(Sides.opposite(Sides.closing(sign))));
+        for (int counted = 0;
+                row != NONE && depth < wanted && sign * (order.moveTo(row).price() - limit) >= 0;
+                counted++) {
+            depth = counted < MOST_ORDERS_COUNTED ? depth + order.open() : wanted;
+            row = state.books.behind(order);
+        }
+        return Math.max(1, depth);
     }
 
     private void readChanges(long end, MarginVisitor visitor) {

@@ -17,9 +17,10 @@ public record PerpetualView(
 
     /**
      * @param mayBeLiquidated whether the venue's disks, and the book's status and index, allow that now
-     * @param hasTakers whether an order rests as near to the mark as such a liquidation could ever reach
+     * @param depth the quantity that rests as near to the mark as such a liquidation could ever reach. It is counted only as far as
+     *     was wanted, and is 0 only if there is none
      */
-    public record Side(int holders, boolean mayBeLiquidated, boolean hasTakers) {}
+    public record Side(int holders, boolean mayBeLiquidated, long depth) {}
 
     public Side side(long size) {
         return size > 0 ? longs : shorts;

@@ -6,6 +6,10 @@ import meridian.core.Core;
 record BookSide(int instrumentId, int sign) {
     static final int COUNT = 2 * (Core.MAX_INSTRUMENT_ID + 1);
 
+    static BookSide of(Holdings.Position position) {
+        return new BookSide(position.instrumentId(), Long.signum(position.size()));
+    }
+
     static BookSide opposing(Holdings.Position position) {
         return new BookSide(position.instrumentId(), -Long.signum(position.size()));
     }

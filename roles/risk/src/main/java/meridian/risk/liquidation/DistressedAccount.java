@@ -19,7 +19,7 @@ final class DistressedAccount {
     /** The later messages of a proposal are sequenced within about this time of the first. */
     private static final long SOONEST_RESULT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final long IGNORED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long IGNORED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long URGENT_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -34,6 +34,7 @@ final class DistressedAccount {
             Comparator.comparingLong(Position::value).reversed().thenComparingInt(Position::instrumentId);
 
     private final Holdings holdings;
+    private final Takers takers;
     private final DeleveragingQueues deleveraging;
     private final int id;
     private final BitSet tried = new BitSet();
@@ -43,15 +44,14 @@ final class DistressedAccount {
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
     private long progressedAtNanos;
-    /** Null unless it rests because this side has no order for its largest position. */
-    private BookSide emptySide;
-
-    private boolean waitsForBook;
+    private boolean restsForOrders;
+    private boolean waitsAtBook;
     private List<Proposal> last = List.of();
     private long proposedAtNanos;
 
-    DistressedAccount(Holdings holdings, DeleveragingQueues deleveraging, int id, long nowNanos) {
+    DistressedAccount(Holdings holdings, Takers takers, DeleveragingQueues deleveraging, int id, long nowNanos) {
         this.holdings = holdings;
+        this.takers = takers;
         this.deleveraging = deleveraging;
         this.id = id;
         this.dueAtNanos = nowNanos;
@@ -73,11 +73,11 @@ final class DistressedAccount {
 
     /** Its book has orders again. Returns whether that has ended a rest. */
     boolean onOrders(long nowNanos) {
-        waitsForBook = false;
-        if (emptySide != null) {
+        waitsAtBook = false;
+        if (restsForOrders) {
             dueAtNanos = nowNanos;
         }
-        return emptySide != null;
+        return restsForOrders;
     }
 
     /** The core has acted on a proposal for it. Returns whether it was waiting for that. */
@@ -88,21 +88,13 @@ final class DistressedAccount {
         return !last.isEmpty();
     }
 
-    /** For after a review. */
-    void awaitOrders(EmptyBooks emptyBooks) {
-        if (emptySide != null && !waitsForBook) {
-            waitsForBook = true;
-            emptyBooks.add(this, emptySide);
-        }
-    }
-
     /**
      * Returns what to propose now, in order, which may be nothing.
      *
      * @param enoughMessages no further position is added to so many
      */
     List<Proposal> review(Distress distress, int enoughMessages, int accountsInDistress, long nowNanos) {
-        emptySide = null;
+        restsForOrders = false;
         noteProgress(nowNanos);
         List<Position> held = holdings.positions(id);
         held.sort(LARGEST_FIRST);
@@ -123,7 +115,9 @@ final class DistressedAccount {
                     : propose(distress, next, positions, enoughMessages, nowNanos);
             return last;
         }
-        emptySide = tried.isEmpty() ? sideWithoutOrders(held) : null;
+        if (tried.isEmpty()) {
+            awaitOrders(distress, held);
+        }
         dueAtNanos = nowNanos + nextRestNanos(distress, accountsInDistress);
         startRound();
         return List.of();
@@ -137,13 +131,24 @@ final class DistressedAccount {
         last = List.of();
     }
 
-    private static BookSide sideWithoutOrders(List<Position> largestFirst) {
+    private void awaitOrders(Distress distress, List<Position> largestFirst) {
         for (Position position : largestFirst) {
             if (position.side().mayBeLiquidated()) {
-                return BookSide.opposing(position);
+                if (!waitsAtBook) {
+                    takers.await(this, position, likelyToClose(distress, position));
+                }
+                restsForOrders = waitsAtBook = true;
+                return;
             }
         }
-        return null;
+    }
+
+    /** The core goes a quarter of the way to initial margin, and closes enough to pay the penalty too. */
+    private long likelyToClose(Distress distress, Position position) {
+        double penaltyRate = position.perpetual().terms().liquidationFeeBps() / 1e4;
+        double wantedMargin = 0.75 * distress.margin().maintenance() + 0.25 * holdings.initialMargin(id);
+        double share = distress.shareToClose(position.value(), wantedMargin, penaltyRate);
+        return (long) Math.ceil(Math.abs(position.size()) * share);
     }
 
     /** Only a round that proposed something has cost the other replicas anything. */
@@ -167,12 +172,14 @@ final class DistressedAccount {
         int messages = 0;
         long value = 0;
         for (Position next = first; next != null; ) {
+            long likely = likelyToClose(distress, next);
+            takers.promise(this, next, likely, nowNanos);
             Proposal proposal = new Proposal(
                     id,
                     next.instrumentId(),
                     next.size(),
                     holdings.liquidationCount(id) + messages,
-                    counterparties(distress, next, nowNanos));
+                    counterparties(distress, next, likely, nowNanos));
             proposals.add(proposal);
             tried.set(next.instrumentId());
             messages += proposal.messages();
@@ -190,31 +197,27 @@ final class DistressedAccount {
         if (!position.side().mayBeLiquidated()) {
             return false;
         }
-        boolean onBook = position.side().hasTakers();
-        boolean ranked = (distress.urgent() || !onBook) && deleveraging.against(position, nowNanos) != null;
-        return onBook || distress.urgent() && (ranked || cannotWaitForRanking(distress, position, nowNanos));
+        boolean ranked =
+                (distress.urgent() || position.side().depth() == 0) && deleveraging.against(position, nowNanos) != null;
+        return takers.haveRoomFor(position)
+                || distress.urgent() && (ranked || cannotWaitForRanking(distress, position, nowNanos));
     }
 
     private boolean cannotWaitForRanking(Distress distress, Position position, long nowNanos) {
         return distress.outOfDate() || deleveraging.isOverdue(position, nowNanos);
     }
 
-    private int[] counterparties(Distress distress, Position position, long nowNanos) {
+    private int[] counterparties(Distress distress, Position position, long likely, long nowNanos) {
         if (!distress.urgent()) {
             return NOBODY;
         }
-        // The core deleverages only below half of maintenance, but then goes a quarter of the way to initial margin.
+        // The core deleverages only below half of maintenance.
         long maintenance = distress.margin().maintenance();
         long size = Math.abs(position.size());
         long least = (long) Math.ceil(size * distress.shareToClose(position.value(), maintenance / 2.0, 0));
-        // It closes enough to pay the penalty too. If that were not handed out, later proposals would name holders who
-        // have gone.
-        double penaltyRate = position.perpetual().terms().liquidationFeeBps() / 1e4;
-        double wantedMargin = 0.75 * maintenance + 0.25 * holdings.initialMargin(id);
-        long most = (long) Math.ceil(size * distress.shareToClose(position.value(), wantedMargin, penaltyRate));
         Ranking ranking = deleveraging.against(position, nowNanos);
         boolean lastChance = ranking == null ? cannotWaitForRanking(distress, position, nowNanos) : distress.isDire();
-        int[] names = ranking == null ? NOBODY : ranking.take(size, least, most, !lastChance);
+        int[] names = ranking == null ? NOBODY : ranking.take(size, least, likely, !lastChance);
         if (!lastChance || names.length == Ranking.MOST_NAMES && !distress.outOfDate()) {
             return names;
         }

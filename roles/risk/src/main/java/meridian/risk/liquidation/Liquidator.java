@@ -49,7 +49,7 @@ public final class Liquidator {
     private final NewsFeed feed;
     private final MarginWatch watch;
     private final DeleveragingQueues deleveraging;
-    private final EmptyBooks emptyBooks;
+    private final Takers takers;
     private final ReviewQueue urgent = new ReviewQueue();
     private final ReviewQueue others = new ReviewQueue();
 
@@ -76,11 +76,10 @@ public final class Liquidator {
 
     public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
-        feed = new NewsFeed(proposer, this::onNews, nowNanos);
         watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, nowNanos);
-        emptyBooks =
-                new EmptyBooks(holdings, account -> urgent.holds(account) || others.holds(account), this::awaitTurn);
+        takers = new Takers(holdings, account -> urgent.holds(account) || others.holds(account), this::awaitTurn);
+        feed = new NewsFeed(proposer, takers::wanted, this::onNews, nowNanos);
         stepAtNanos = nowNanos;
         calledRollNanos = nowNanos;
         currentAtNanos = nowNanos;
@@ -139,7 +138,7 @@ public final class Liquidator {
         accounts = news.accounts;
         watch.onNews(news);
         if (!news.perpetuals.isEmpty()) {
-            emptyBooks.onPrices(stepAtNanos, distressed());
+            takers.onPrices(stepAtNanos, distressed());
         }
     }
 
@@ -160,7 +159,7 @@ public final class Liquidator {
         ReviewQueue queue = found.urgent() || urgent.find(found.accountId()) != null ? urgent : others;
         if (queue.lacks(found)) {
             others.remove(found.accountId());
-            queue.add(new DistressedAccount(holdings, deleveraging, found.accountId(), stepAtNanos), found);
+            queue.add(new DistressedAccount(holdings, takers, deleveraging, found.accountId(), stepAtNanos), found);
         }
     }
 
@@ -195,7 +194,6 @@ public final class Liquidator {
         int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / Math.max(1, urgent.size()));
         account.review(isLongBehind(nowNanos) ? distress.atWorst() : distress, share, distressed(), nowNanos)
                 .forEach(this::send);
-        account.awaitOrders(emptyBooks);
         awaitTurn(account);
     }
 

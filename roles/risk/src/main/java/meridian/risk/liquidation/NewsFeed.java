@@ -5,8 +5,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.core.view.MarginReader;
+import meridian.core.view.MarginReader.Wanted;
 
 /**
  * All that the liquidator asks of the core's thread: a look at what has changed, while that is still in the processor's cache.
@@ -25,6 +27,7 @@ final class NewsFeed {
     private static final int MOST_UNANSWERED = 32;
 
     private final Proposer proposer;
+    private final Supplier<Wanted> wanted;
     private final Consumer<News> listener;
     private final Deque<News> spares = new ArrayDeque<>();
     /** Only looks touch it. */
@@ -36,8 +39,9 @@ final class NewsFeed {
     private boolean hurries;
     private boolean busy;
 
-    NewsFeed(Proposer proposer, Consumer<News> listener, long nowNanos) {
+    NewsFeed(Proposer proposer, Supplier<Wanted> wanted, Consumer<News> listener, long nowNanos) {
         this.proposer = proposer;
+        this.wanted = wanted;
         this.listener = listener;
         pricedAtNanos = nowNanos - QUIET_NANOS;
     }
@@ -49,7 +53,8 @@ final class NewsFeed {
             pricedAtNanos = withPrices ? nowNanos : pricedAtNanos;
             unanswered++;
             News news = spares.isEmpty() ? new News() : spares.pop();
-            proposer.ask(core -> read(core, news, withPrices), read -> onRead(read, withPrices ? sincePricesNanos : 0));
+            Wanted depths = withPrices ? wanted.get() : null;
+            proposer.ask(core -> read(core, news, depths), read -> onRead(read, withPrices ? sincePricesNanos : 0));
         }
     }
 
@@ -58,12 +63,13 @@ final class NewsFeed {
         return hurries ? 0 : pricedAtNanos + (busy ? PRICES_NANOS : QUIET_NANOS) - nowNanos;
     }
 
-    private News read(Core core, News news, boolean withPrices) {
+    /** @param depths null for no prices */
+    private News read(Core core, News news, Wanted depths) {
         if (reader == null || !reader.reads(core)) {
             reader = core.followMargins();
         }
         news.complete = reader.read(ENTRIES_PER_LOOK, news);
-        news.perpetuals = withPrices ? reader.perpetuals() : List.of();
+        news.perpetuals = depths == null ? List.of() : reader.perpetuals(depths);
         news.sequence = core.sequence();
         news.timeNanos = core.timeNanos();
         news.accounts = core.accounts();
