@@ -18,6 +18,11 @@ final class DeleveragingQueues {
     /** With many millions of positions, a pass takes longer than a margin lasts. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** In a crash some side or other is always missing, and passes must not follow each other without a break. */
+    private static final long REST_NANOS_PER_STEP = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
     /** Accounts and their positions together. */
     private static final int ROWS_PER_STEP = 32_768;
     /** Sorting stops for the step after this many, so that queries and proposals are not held up. */
@@ -33,6 +38,7 @@ final class DeleveragingQueues {
     private final ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
     private int nextAccountId;
     private long passAtNanos;
+    private long restNanos;
     private boolean anyIsMissing;
 
     DeleveragingQueues(Holdings holdings, long nowNanos) {
@@ -42,10 +48,18 @@ final class DeleveragingQueues {
 
     /** The holders of the other side, or null until they have been ranked. */
     Ranking against(Position position, long nowNanos) {
-        BookSide side = BookSide.opposing(position);
+        return find(BookSide.opposing(position), RENEW_NANOS, nowNanos);
+    }
+
+    /** For a position that may need one soon. */
+    void prepare(Position position, long nowNanos) {
+        find(BookSide.opposing(position), KEEP_NANOS - 2 * RENEW_NANOS, nowNanos);
+    }
+
+    private Ranking find(BookSide side, long renewAfterNanos, long nowNanos) {
         Kept kept = finished.get(side);
-        boolean usable = kept != null && !kept.ranking().isSpent();
-        if (!usable || nowNanos - kept.madeAtNanos() > RENEW_NANOS) {
+        boolean usable = kept != null && !kept.ranking().isSpent() && nowNanos - kept.madeAtNanos() <= KEEP_NANOS;
+        if (!usable || nowNanos - kept.madeAtNanos() > renewAfterNanos) {
             wantedSinceNanos.putIfAbsent(side, nowNanos);
             anyIsMissing |= !usable && scored[side.index()] == null;
         }
@@ -62,11 +76,14 @@ final class DeleveragingQueues {
     }
 
     void step(long nowNanos) {
-        if (unsorted.isEmpty() && (anyIsMissing || nowNanos - passAtNanos >= RENEW_NANOS)) {
+        if (unsorted.isEmpty() && nowNanos - passAtNanos >= (anyIsMissing ? restNanos : RENEW_NANOS)) {
             beginPass(nowNanos);
         }
-        if (!unsorted.isEmpty() && scoreSome()) {
-            sortSome(nowNanos);
+        if (!unsorted.isEmpty()) {
+            restNanos = Math.min(LONGEST_REST_NANOS, restNanos + REST_NANOS_PER_STEP);
+            if (scoreSome()) {
+                sortSome(nowNanos);
+            }
         }
     }
 
@@ -74,6 +91,7 @@ final class DeleveragingQueues {
         finished.values().removeIf(kept -> nowNanos - kept.madeAtNanos() > KEEP_NANOS);
         passAtNanos = nowNanos;
         anyIsMissing = false;
+        restNanos = 0;
         nextAccountId = 1;
         for (BookSide side : wantedSinceNanos.keySet()) {
             unsorted.add(side);

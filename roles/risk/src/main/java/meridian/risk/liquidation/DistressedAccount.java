@@ -197,10 +197,13 @@ final class DistressedAccount {
         if (!position.side().mayBeLiquidated()) {
             return false;
         }
-        boolean ranked =
-                (distress.urgent() || position.side().depth() == 0) && deleveraging.against(position, nowNanos) != null;
-        return takers.haveRoomFor(position)
-                || distress.urgent() && (ranked || cannotWaitForRanking(distress, position, nowNanos));
+        if (!distress.urgent() && position.side().depth() == 0) {
+            deleveraging.prepare(position, nowNanos);
+        }
+        boolean mayDeleverage = distress.urgent()
+                && (deleveraging.against(position, nowNanos) != null
+                        || cannotWaitForRanking(distress, position, nowNanos));
+        return mayDeleverage || takers.haveRoomFor(position);
     }
 
     private boolean cannotWaitForRanking(Distress distress, Position position, long nowNanos) {

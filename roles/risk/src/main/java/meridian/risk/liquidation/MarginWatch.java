@@ -10,9 +10,8 @@ import meridian.core.view.PerpetualView;
 /**
  * Tells when an account falls below its maintenance margin or half of that, or recovers, without working out every margin at each price.
  *
- * <p>The <i>drift</i> adds up, over each set of prices, the largest share by which any mark has moved together with its funding. While it
- * grows by {@code d}, an account's equity less maintenance changes by at most {@code exp(d) - 1} of its gross value and maintenance together.
- * So each account is left alone until the drift could have carried it across one of those lines, or it has changed.
+ * <p>While the {@link Drift} grows by {@code d}, an account's equity less maintenance changes by at most {@code exp(d) - 1} of its gross value and
+ * maintenance together. So each account is left alone until the drift could have carried it across one of those lines, or it has changed.
  */
 final class MarginWatch {
     /** A busy account changes many times in this time, and is judged once. */
@@ -20,13 +19,14 @@ final class MarginWatch {
 
     /** Accounts and their positions together. */
     private static final int ROWS_PER_STEP = 32_768;
+    /** Accounts that are near a line are due in every pass. So the more of them there are, the longer it is to the next. */
+    private static final long REST_NANOS_PER_ROW = 400;
+
     /** The most by which rounding can change one position's profit and margin together. */
     private static final int ROUNDING_ATOMS = 8;
     /** The rest of a distance is left for the errors of floating point. */
     private static final double TRUSTED_SHARE = 0.999;
 
-    private static final double FUNDING_UNITS_PER_PRICE = 1e6;
-    private static final double BEYOND_EVERY_REACH = 1;
     private static final double AT_ONCE = -1;
     private static final int GROUP = 64;
     private static final int BETWEEN_PASSES = -1;
@@ -34,6 +34,7 @@ final class MarginWatch {
     private final Holdings holdings;
     private final Consumer<Distress> onDistress;
     private final IntConsumer onRecovered;
+    private final Drift drift = new Drift();
     private final BitSet changed = new BitSet();
     private final BitSet distressed = new BitSet();
     /** By account ID, the drift beyond which it is judged again. */
@@ -41,18 +42,24 @@ final class MarginWatch {
     /** For each group of IDs, no more than the lowest of those. */
     private double[] groupLimits = new double[0];
 
-    private double drift;
+    private boolean moved;
+    /** Of the pass in hand. */
+    private double dueBelow;
+
+    private long passAtNanos;
+    private long restNanos;
     private boolean passIsDue;
     private int nextGroup = BETWEEN_PASSES;
     private long changesAtNanos;
     private long newsNanos;
-    private long passNanos;
+    private long passSeesNanos;
     private long seenNanos;
 
     MarginWatch(Holdings holdings, Consumer<Distress> onDistress, IntConsumer onRecovered, long nowNanos) {
         this.holdings = holdings;
         this.onDistress = onDistress;
         this.onRecovered = onRecovered;
+        passAtNanos = nowNanos;
         changesAtNanos = nowNanos - CHANGES_NANOS;
     }
 
@@ -61,30 +68,30 @@ final class MarginWatch {
     }
 
     void onNews(News news) {
-        double largestMove = 0;
         for (PerpetualView perpetual : news.perpetuals) {
-            largestMove = Math.max(largestMove, move(holdings.perpetual(perpetual.id()), perpetual));
+            moved |= drift.advance(holdings.perpetual(perpetual.id()), perpetual, news.timeNanos);
             holdings.onPerpetual(perpetual);
         }
-        drift = largestMove == 0 ? drift : Math.nextUp(drift + largestMove);
         news.passOn(holdings);
         passIsDue = true;
         newsNanos = news.complete ? news.timeNanos : newsNanos;
     }
 
     void step(long nowNanos) {
-        if (nextGroup == BETWEEN_PASSES && passIsDue) {
+        if (!isInPass() && passIsDue && nowNanos - passAtNanos >= restNanos) {
             beginPass(nowNanos);
         }
-        for (int rows = 0; nextGroup != BETWEEN_PASSES && rows < ROWS_PER_STEP; ) {
+        int rows = 0;
+        while (isInPass() && rows < ROWS_PER_STEP) {
             if (nextGroup == groupLimits.length) {
                 nextGroup = BETWEEN_PASSES;
-                seenNanos = passNanos;
+                seenNanos = passSeesNanos;
             } else {
-                rows += groupLimits[nextGroup] < drift ? judgeGroup(nextGroup) : 0;
+                rows += groupLimits[nextGroup] < dueBelow ? judgeGroup(nextGroup) : 0;
                 nextGroup++;
             }
         }
+        restNanos = Math.min(CHANGES_NANOS, restNanos + rows * REST_NANOS_PER_ROW);
     }
 
     boolean isPassDue() {
@@ -111,7 +118,11 @@ final class MarginWatch {
     private void beginPass(long nowNanos) {
         passIsDue = false;
         nextGroup = 0;
-        passNanos = newsNanos;
+        passSeesNanos = newsNanos;
+        passAtNanos = nowNanos;
+        restNanos = 0;
+        dueBelow = moved ? drift.lead() : 0;
+        moved = false;
         if (nowNanos - changesAtNanos >= CHANGES_NANOS) {
             changesAtNanos = nowNanos;
             makeRoom();
@@ -126,7 +137,7 @@ final class MarginWatch {
         int rows = 0;
         double lowest = Double.POSITIVE_INFINITY;
         for (int id = group * GROUP; id < (group + 1) * GROUP; id++) {
-            rows += limits[id] < drift ? judge(id) : 0;
+            rows += limits[id] < dueBelow ? judge(id) : 0;
             lowest = Math.min(lowest, limits[id]);
         }
         groupLimits[group] = lowest;
@@ -147,7 +158,7 @@ final class MarginWatch {
     }
 
     private void setLimit(int accountId, Holdings.Margin margin) {
-        limits[accountId] = margin.positions() == 0 ? Double.POSITIVE_INFINITY : drift + reach(margin);
+        limits[accountId] = margin.positions() == 0 ? Double.POSITIVE_INFINITY : drift.lap() + reach(margin);
         groupLimits[accountId / GROUP] = Math.min(groupLimits[accountId / GROUP], limits[accountId]);
     }
 
@@ -158,15 +169,6 @@ final class MarginWatch {
         double nearest = Math.min(Math.abs(equity - maintenance), Math.abs(equity - maintenance / 2));
         double distance = Math.max(0, TRUSTED_SHARE * nearest - (double) ROUNDING_ATOMS * margin.positions());
         return distance / (1 + distance + (double) margin.gross() + maintenance);
-    }
-
-    private static double move(PerpetualView before, PerpetualView now) {
-        if (before == null || !before.terms().equals(now.terms())) {
-            return BEYOND_EVERY_REACH;
-        }
-        double funding = Math.abs((double) (now.fundingIndex() - before.fundingIndex())) / FUNDING_UNITS_PER_PRICE;
-        return Math.min(
-                BEYOND_EVERY_REACH, ((double) Math.abs(now.mark() - before.mark()) + funding) / (double) before.mark());
     }
 
     private void makeRoom() {
