@@ -254,6 +254,28 @@ class KeepingUpTest {
     }
 
     @Test
+    void norMuchMoreThanTheBidsCouldTake() {
+        list(1);
+        int[] sessions = IntStream.range(0, 5_000)
+                .map(each -> leveragedLong(BOOK, 100, hedge))
+                .toArray();
+        send.index(BOOK, MARK * 94 / 100);
+        risk.run(1_000);
+
+        risk.run(2_000, millis -> {
+            if (millis % 20 == 0) {
+                venue.order(maker, BOOK, Side.Buy, quantity(200), core.markPrice(BOOK));
+            }
+        });
+
+        long restored = IntStream.of(sessions)
+                .filter(session -> !core.belowMaintenance(session - 1))
+                .count();
+        assertThat(restored).isGreaterThan(500);
+        assertThat(risk.proposals()).as("from two replicas").isLessThan(4 * restored);
+    }
+
+    @Test
     void butThoseWhoWaitForBidsAreClosedSoonAfterSomeCome() {
         list(1);
         int[] sessions = IntStream.range(0, 15_000)

@@ -60,7 +60,13 @@ public final class MarginReader {
             nextPlace = 1;
         }
         int changes = (int) Math.min(most, touched.count() - nextChange);
-        readChanges(nextChange + changes, visitor);
+        // The records that changed these rows have just relied on them, and their output is certified with this look.
+        state.store.trust();
+        try {
+            readChanges(nextChange + changes, visitor);
+        } finally {
+            state.store.stopTrusting();
+        }
         readAccounts(most - changes, visitor);
         return nextChange == touched.count() && nextPlace == FINISHED;
     }

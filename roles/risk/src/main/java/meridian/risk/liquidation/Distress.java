@@ -10,9 +10,8 @@ record Distress(int accountId, Holdings.Margin margin, boolean outOfDate) {
         this(accountId, margin, false);
     }
 
-    /** Whether it is below half of that margin, and so may be deleveraged, and could soon cost the fund money. */
     boolean urgent() {
-        return margin.equity() < (margin.maintenance() + margin.positions() + 1) / 2;
+        return margin.isUrgent();
     }
 
     /** For a replica that is behind, and cannot know how far the account has fallen since. The core closes no more than it must. */

@@ -26,6 +26,11 @@ final class Holdings implements MarginVisitor {
         boolean isInDistress() {
             return equity < maintenance;
         }
+
+        /** Below half of maintenance it may be deleveraged, and could soon cost the fund money. */
+        boolean isUrgent() {
+            return equity < (maintenance + positions + 1) / 2;
+        }
     }
 
     private final PerpetualView[] perpetuals = new PerpetualView[Core.MAX_INSTRUMENT_ID + 1];

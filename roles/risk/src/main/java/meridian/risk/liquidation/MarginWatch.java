@@ -37,6 +37,7 @@ final class MarginWatch {
     private final Drift drift = new Drift();
     private final BitSet changed = new BitSet();
     private final BitSet distressed = new BitSet();
+    private final BitSet urgent = new BitSet();
     /** By account ID, the drift beyond which it is judged again. */
     private double[] limits = new double[0];
     /** For each group of IDs, no more than the lowest of those. */
@@ -105,8 +106,7 @@ final class MarginWatch {
     /** For an account that has been found in distress. Returns null if it has recovered, and tells no listener. */
     Distress judgeNow(int accountId) {
         Holdings.Margin margin = holdings.margin(accountId);
-        setLimit(accountId, margin);
-        distressed.set(accountId, margin.isInDistress());
+        note(accountId, margin);
         return margin.isInDistress() ? new Distress(accountId, margin) : null;
     }
 
@@ -144,20 +144,23 @@ final class MarginWatch {
         return rows;
     }
 
+    /** Distress is told again only if the account has changed, or has become urgent. */
     private int judge(int accountId) {
         Holdings.Margin margin = holdings.margin(accountId);
-        setLimit(accountId, margin);
-        if (margin.isInDistress()) {
-            distressed.set(accountId);
+        boolean wasDistressed = distressed.get(accountId);
+        boolean isNews = !wasDistressed || limits[accountId] < 0 || (margin.isUrgent() && !urgent.get(accountId));
+        note(accountId, margin);
+        if (margin.isInDistress() && isNews) {
             onDistress.accept(new Distress(accountId, margin));
-        } else if (distressed.get(accountId)) {
-            distressed.clear(accountId);
+        } else if (wasDistressed && !margin.isInDistress()) {
             onRecovered.accept(accountId);
         }
         return 1 + margin.positions();
     }
 
-    private void setLimit(int accountId, Holdings.Margin margin) {
+    private void note(int accountId, Holdings.Margin margin) {
+        distressed.set(accountId, margin.isInDistress());
+        urgent.set(accountId, margin.isUrgent());
         limits[accountId] = margin.positions() == 0 ? Double.POSITIVE_INFINITY : drift.lap() + reach(margin);
         groupLimits[accountId / GROUP] = Math.min(groupLimits[accountId / GROUP], limits[accountId]);
     }
