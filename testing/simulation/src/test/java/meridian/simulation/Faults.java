@@ -72,6 +72,7 @@ final class Faults {
 
     private final Venue venue;
     private final Scheduler scheduler;
+    private final boolean mild;
     private final List<Kind> kinds;
     private final Set<String> usedUp = new HashSet<>();
     private int underWay;
@@ -79,6 +80,7 @@ final class Faults {
     /** Each run has only some of the kinds, so that those meet each other often. */
     Faults(Venue venue, boolean mild) {
         this.venue = venue;
+        this.mild = mild;
         scheduler = venue.scheduler;
         List<Kind> allowed = Stream.of(Kind.values())
                 .filter(kind -> !mild || !SEVERE.contains(kind))
@@ -162,7 +164,7 @@ final class Faults {
             }
             case REVOKE_ACCESS -> needsNoUndoing(venue.clients::revokeOne);
             case LOGIN_OVERTAKES_REQUESTS -> needsNoUndoing(venue.clients::overtakeOwnRequests);
-            case FLOOD -> needsNoUndoing(venue.clients::flood);
+            case FLOOD -> flood();
             case GARBLE ->
                 venue.garble(victim.config()
                         .serviceAddress(scheduler.oneOf(victim.config().servedRoles())));
@@ -184,6 +186,19 @@ final class Faults {
                 yield () -> victim.admin().begin("drain", Map.of("on", "false"));
             }
         };
+    }
+
+    /** A venue that works takes a whole flood within a second, so only an outage makes a front end shed. */
+    private Runnable flood() {
+        venue.clients.flood();
+        if (mild || scheduler.oneIn(2)) {
+            return NOTHING;
+        }
+        return undoAll(venue
+                .machines(machine ->
+                        machine.is(NodeRole.SEQUENCER) && machine.process().isAlive())
+                .stream()
+                .map(machine -> machine.process().pause()));
     }
 
     private Runnable kill(Machine victim) {
