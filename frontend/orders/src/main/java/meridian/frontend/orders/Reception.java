@@ -32,6 +32,8 @@ final class Reception {
     private static final int PROCESSORS_PER_DESK = 3;
 
     private static final int MOST_DESKS_BY_DEFAULT = 4;
+    /** Such a machine runs other nodes too, and fewer desks do more in each cycle (journal/341). */
+    private static final int MOST_DESKS_WHEN_SHARING = 2;
 
     private final Node node;
     private final int deskCount;
@@ -62,9 +64,9 @@ final class Reception {
                 .count();
         double fitting =
                 (double) Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_DESK / Math.max(1, sharing);
+        int most = sharing > 1 ? MOST_DESKS_WHEN_SHARING : MOST_DESKS_BY_DEFAULT;
         // A simulation must not depend on the machine that it runs on.
-        return (int)
-                (set > 0 ? set : Miniature.ON ? 1 : Math.min(MOST_DESKS_BY_DEFAULT, Math.max(1, Math.round(fitting))));
+        return (int) (set > 0 ? set : Miniature.ON ? 1 : Math.min(most, Math.max(1, Math.round(fitting))));
     }
 
     DeliveryStatus delivery() {
