@@ -2,25 +2,27 @@ package meridian.platform.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CrowdPaceTest {
     private final CrowdPace pace = new CrowdPace();
     private long nowNanos;
 
-    @Test
-    void aThreadNapsOnlyWhileItsSocketsKeepItBusy() {
-        assertThat(paceAfterATenthOfASecondAt(10)).isZero();
-        assertThat(paceAfterATenthOfASecondAt(50)).isEqualTo(500_000);
-        assertThat(paceAfterATenthOfASecondAt(100)).isEqualTo(1_000_000);
-        assertThat(paceAfterATenthOfASecondAt(0)).isZero();
+    @ParameterizedTest
+    @CsvSource({"10, 1, 0", "25, 1000, 0", "60, 1000, 300", "25, 1, 2000"})
+    void aThreadNapsOnlyWhileItsSocketsKeepItBusyAndLongerIfTheSameOnesDo(int busyPercent, int speakers, int micros) {
+        assertThat(paceAfterATenthOfASecondAt(busyPercent, speakers)).isEqualTo(1_000L * micros);
+        assertThat(paceAfterATenthOfASecondAt(0, speakers)).isZero();
     }
 
-    private long paceAfterATenthOfASecondAt(int busyPercent) {
+    private long paceAfterATenthOfASecondAt(int busyPercent, int speakers) {
+        long[] readNanos = new long[speakers];
         for (int milli = 0; milli < 100; milli++) {
             nowNanos += 1_000_000;
             pace.onIdle((100 - busyPercent) * 10_000L);
             pace.paceNanos(nowNanos);
+            readNanos[milli % speakers] = pace.onRead(readNanos[milli % speakers]);
         }
         return pace.paceNanos(nowNanos);
     }

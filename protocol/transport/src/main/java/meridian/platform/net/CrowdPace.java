@@ -1,21 +1,28 @@
 package meridian.platform.net;
 
-import java.util.concurrent.TimeUnit;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * How long a thread with thousands of sockets leaves between looks at them. Blocked on them, it is woken by each sender, and Linux tends to
- * queue it behind that sender while other processors idle (journal/006). A look also costs the same for one socket as for ten, and a read or a
- * write for one message as for ten. So the busier the thread, the longer it naps (journal/341). With little to do a nap only adds to the wait.
+ * How long a thread with thousands of sockets leaves between looks at them. A read or a write costs about the same for one message as for
+ * ten, so a nap pays as far as the same sockets speak again and again (journal/341). A thread that is nearly always busy naps briefly in any
+ * case: blocked, it is woken by each sender, and Linux tends to queue it behind that sender while other processors idle (journal/006).
+ * With little to do a nap only adds to the wait (journal/247).
  */
 final class CrowdPace {
-    private static final long LONGEST_PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final double LEAST_BUSY_SHARE = 0.3;
+    private static final long SHORTEST_PACE_NANOS = MICROSECONDS.toNanos(300);
+    private static final long LONGEST_PACE_NANOS = MILLISECONDS.toNanos(2);
+    private static final double SHARE_WORTH_SAVING = 0.15;
+    private static final double BUSY_SHARE = 0.5;
 
     private static final int CROWD_LINKS = 1_000;
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(20);
 
+    private long cycleNanos;
     private long windowStartNanos;
     private long idleNanos;
+    private long reads;
+    private long repeatedReads;
     private long paceNanos;
 
     static boolean isCrowd(int links) {
@@ -26,13 +33,26 @@ final class CrowdPace {
         idleNanos += nanos;
     }
 
-    /** 0 if the thread should block on its sockets. */
+    /** For a link to or from a client. Takes what this returned for the link's last read. */
+    long onRead(long lastReadNanos) {
+        reads++;
+        repeatedReads += Math.abs(cycleNanos - lastReadNanos) < 2 * LONGEST_PACE_NANOS ? 1 : 0;
+        return cycleNanos;
+    }
+
+    /** Asked before each look. 0 if the thread should block on its sockets. */
     long paceNanos(long nowNanos) {
+        cycleNanos = nowNanos;
         long elapsedNanos = Math.abs(nowNanos - windowStartNanos);
         if (elapsedNanos >= WINDOW_NANOS) {
             double busyShare = 1 - (double) idleNanos / elapsedNanos;
-            paceNanos = busyShare < LEAST_BUSY_SHARE ? 0 : (long) (busyShare * LONGEST_PACE_NANOS);
-            idleNanos = 0;
+            long payingNanos = LONGEST_PACE_NANOS * repeatedReads / Math.max(1, reads);
+            if (busyShare >= SHARE_WORTH_SAVING && payingNanos > SHORTEST_PACE_NANOS) {
+                paceNanos = payingNanos;
+            } else {
+                paceNanos = busyShare >= BUSY_SHARE ? SHORTEST_PACE_NANOS : 0;
+            }
+            idleNanos = reads = repeatedReads = 0;
             windowStartNanos = nowNanos;
         }
         return paceNanos;

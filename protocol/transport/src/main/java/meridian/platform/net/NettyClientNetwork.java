@@ -387,6 +387,10 @@ public class NettyClientNetwork implements ClientNetwork {
         return readAheadBudget;
     }
 
+    CrowdPace crowd() {
+        return crowd;
+    }
+
     Buffers buffers() {
         return buffers;
     }

@@ -34,6 +34,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     private IoRegistration registration;
     private Future<?> connectTimeout;
     private boolean awaitsRoom;
+    private long readNanos;
     private long sealedBytes;
     /** The queue's head is kept apart, since it is nearly always the only one. */
     private ByteBuf writing;
@@ -143,6 +144,9 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
 
     /** Once the peer is gone, what it sent is read to the end even during a pause, or epoll would report it for ever. */
     private void read(boolean peerIsGone) throws IOException {
+        if (wire != Wire.PEER) {
+            readNanos = network.crowd().onRead(readNanos);
+        }
         ByteBuf bytes = network.buffers().forReading();
         for (int reads = 0;
                 reads < NettyClientNetwork.READS_PER_POLL && !hasEnded() && (peerIsGone || !isPaused());
