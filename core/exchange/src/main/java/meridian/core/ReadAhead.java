@@ -106,7 +106,7 @@ public final class ReadAhead implements RecordHandler {
                 replace.moveTo(slot);
                 prefetch.expectReplace(session, replace.orderRef(), replace.price());
             }
-            default -> {}
+            default -> prefetch.expectSession(session);
         }
     }
 }

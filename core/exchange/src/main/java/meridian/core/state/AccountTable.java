@@ -65,26 +65,26 @@ public abstract class AccountTable extends PooledTable {
     /** The account's rows, until the next call, and in no order that may reach an output. Their cache misses overlap. */
     public final Numbers rowsOf(int account) {
         index.buckets.list(Account.holdingsBlock(accounts, account), kind, 1, MAX_ID, rows);
-        touch(rows, 0);
+        touch(rows);
         return rows;
     }
 
     /** Likewise the rows for one ID, of up to a {@link #GROUP} of accounts. */
     final Numbers rowsOf(Numbers owners, int id) {
-        accounts.touch(owners, 0);
+        accounts.touch(owners);
         buckets.clear();
         for (int next = 0; next < owners.size; next++) {
             long block = Account.holdingsBlock(accounts, owners.values[next]);
             blocks[buckets.size] = block;
             buckets.add(Buckets.home(block, HoldingIndex.key(kind, id)));
         }
-        index.buckets.touchWords(buckets, 1, 0);
+        index.buckets.touchWords(buckets, 1);
         rows.clear();
         for (int next = 0; next < buckets.size; next++) {
             int row = find(blocks[next], id);
             rows.addIf(Integer.signum(row), row);
         }
-        touch(rows, 0);
+        touch(rows);
         return rows;
     }
 

@@ -1,6 +1,5 @@
 package meridian.core.state;
 
-import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 import meridian.core.store.SummedSlabs;
 
@@ -12,7 +11,7 @@ public final class Balances extends AccountTable {
     private final Balance asked = new Balance(this);
 
     /** By account. Most requests need this balance, and a cache line here serves sixteen accounts. */
-    private final SummedSlabs marginRows;
+    final SummedSlabs marginRows;
 
     private int inMarginAsset;
 
@@ -89,11 +88,6 @@ public final class Balances extends AccountTable {
     int marginRow(int account) {
         int row = marginRows.getInt(account);
         return row != NONE ? row : locate(account, Assets.MARGIN_ASSET);
-    }
-
-    /** For reading ahead: replaces each account with that row. */
-    void findMarginRows(Numbers accounts) {
-        marginRows.replaceWithInts(accounts);
     }
 
     @Override

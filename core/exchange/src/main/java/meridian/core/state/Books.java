@@ -126,7 +126,7 @@ public final class Books {
             side.setBest(next == NONE ? 0 : side.price(levels.rung(next)), next);
         }
         if (level.vacate()) {
-            levels.removePage(Levels.page(emptied));
+            levels.onEmptied(Levels.page(emptied));
         }
     }
 

@@ -59,7 +59,7 @@ final class FewOrders {
 
     private void list(Account account, int lowestBook, int highestBook) {
         index.listOrders(account, lowestBook, highestBook, rows);
-        orders.touch(rows, 0);
+        orders.touch(rows);
     }
 
     private Numbers sorted() {

@@ -6,6 +6,7 @@ import meridian.core.store.Layout;
 import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 import meridian.core.store.SummedSlabs;
+import meridian.core.store.WantedLines;
 
 /**
  * Finds who holds most on one side of a perpetual. That is seldom asked, and keeping all holders in order would make every fill dearer.
@@ -21,6 +22,11 @@ public final class Holders {
     private final Positions positions;
     private final Accounts accounts;
     private final SummedSlabs bits;
+    private final WantedLines flippedWords;
+
+    /** The bits that have yet to change. They change together, so that their cache misses overlap. */
+    private final Numbers flips = new Numbers(AccountTable.GROUP);
+
     private final Position position;
     private final Numbers group = new Numbers(AccountTable.GROUP);
     private final int[] counts = new int[SIDES];
@@ -34,6 +40,7 @@ public final class Holders {
         this.positions = positions;
         this.accounts = accounts;
         bits = new SummedSlabs(store);
+        flippedWords = new WantedLines(bits, AccountTable.GROUP);
         position = new Position(positions);
     }
 
@@ -61,21 +68,36 @@ public final class Holders {
     public void onMove(int account, int instrument, long sizeBefore, long size) {
         counts[side(instrument, 1)] += (int) (isPositive(size) - isPositive(sizeBefore));
         counts[side(instrument, -1)] += (int) (isPositive(-size) - isPositive(-sizeBefore));
-        if ((sizeBefore == 0) != (size == 0)) {
-            int word = instrument * WORDS_PER_BOOK + account / Long.SIZE;
-            bits.setLong(word, bits.getLong(word) ^ (1L << account));
+        int opensOrCloses = (int) (Arithmetic.maskUnlessZero(sizeBefore) ^ Arithmetic.maskUnlessZero(size)) & 1;
+        flips.addIf(opensOrCloses, instrument * WORDS_PER_BOOK * Long.SIZE + account);
+        if (flips.size == AccountTable.GROUP) {
+            flipBits();
         }
         if (rankedSides > 0 && size != 0) {
             rerank(side(instrument, size), rank(account, Math.abs(size)));
         }
     }
 
+    /** For each tick. */
     public void forgetUnused(long nowNanos) {
+        flipBits();
         for (int side = 0; side < SIDES && rankedSides > 0; side++) {
             if (ranks[side] != null && nowNanos - askedNanos[side] > KEPT_NANOS) {
                 forget(side);
             }
         }
+    }
+
+    private void flipBits() {
+        for (int index = 0; index < flips.size; index++) {
+            flippedWords.word(flips.values[index] / Long.SIZE);
+        }
+        flippedWords.fetch();
+        for (int index = 0; index < flips.size; index++) {
+            int word = flips.values[index] / Long.SIZE;
+            bits.setLong(word, bits.getLong(word) ^ (1L << flips.values[index]));
+        }
+        flips.clear();
     }
 
     private void rerank(int side, long rank) {
@@ -91,6 +113,7 @@ public final class Holders {
 
     /** It leaves room for as many changes as there are holders, so that those pay for doing it again. */
     private LargestFirst rankAll(int instrument, long sign) {
+        flipBits();
         LargestFirst all = new LargestFirst(2 * count(instrument, sign) + AccountTable.GROUP);
         for (int word = 0; word <= accounts.highestRow() / Long.SIZE; word++) {
             for (long held = bits.getLong(instrument * WORDS_PER_BOOK + word); held != 0; held &= held - 1) {

@@ -6,65 +6,57 @@ import meridian.core.store.Numbers;
 /** The part of a {@link Prefetch} that fetches balances and positions. The side and the kind of book take no branch. */
 final class HoldingsPrefetch {
     private final State state;
+    private final Wanted wanted;
 
-    // For each holding that is found through its account's index.
-    private final Numbers buckets;
+    // For each holding that is found through an index: its key, and its account, which later gives way to its bucket.
     private final long[] keys;
+    private final Numbers places;
 
     private final Numbers margined;
-    private final Numbers balances;
-    private final Numbers positions;
 
-    HoldingsPrefetch(State state, int capacity) {
+    HoldingsPrefetch(State state, Wanted wanted, int capacity) {
         this.state = state;
-        buckets = new Numbers(2 * capacity);
+        this.wanted = wanted;
         keys = new long[2 * capacity + 1];
+        places = new Numbers(2 * capacity);
         margined = new Numbers(capacity);
-        balances = new Numbers(2 * capacity);
-        positions = new Numbers(2 * capacity);
     }
 
     /** @param trades 1 or 0 */
     void expect(int account, BookSide side, int trades) {
         int perpetual = side.instrument.perpetualBit();
-        keys[buckets.size] = side.holdingKey;
-        buckets.add(account);
-        keys[buckets.size] = side.opposite().holdingKey;
-        buckets.addIf(trades & ~perpetual, account);
+        keys[places.size] = side.holdingKey;
+        places.add(account);
+        keys[places.size] = side.opposite().holdingKey;
+        places.addIf(trades & ~perpetual, account);
         margined.addIf(perpetual, account);
     }
 
-    /** The accounts should be in the cache by now. */
-    void fetchBuckets() {
-        int[] values = buckets.values;
-        for (int place = 0; place < buckets.size; place++) {
+    void findBuckets() {
+        int[] values = places.values;
+        for (int place = 0; place < places.size; place++) {
             values[place] = Buckets.home(Account.peekHoldingsBlock(state.accounts, values[place]), keys[place]);
+            wanted.holdingBuckets.word(values[place]);
         }
-        state.holdings.buckets.touchWords(buckets, 1, 0);
-        state.balances.findMarginRows(margined);
+        for (int place = 0; place < margined.size; place++) {
+            wanted.marginRows.half(margined.values[place]);
+        }
     }
 
-    void fetchRows() {
-        state.balances.touch(margined, 0);
-        Buckets index = state.holdings.buckets;
-        int[] positionRows = positions.values;
-        int[] balanceRows = balances.values;
-        int foundPositions = 0;
+    void findRows() {
+        for (int place = 0; place < margined.size; place++) {
+            wanted.balances.row(state.balances.marginRows.getInt(margined.values[place]));
+        }
         int absent = 0;
-        for (int place = 0; place < buckets.size; place++) {
-            int row = index.peek(buckets.values[place], keys[place]);
+        for (int place = 0; place < places.size; place++) {
+            int row = state.holdings.buckets.peek(places.values[place], keys[place]);
             int isPosition = Buckets.kind(keys[place]);
-            positionRows[foundPositions] = row;
-            balanceRows[place - foundPositions] = row;
-            foundPositions += isPosition;
+            wanted.positions.rowIf(isPosition, row);
+            wanted.balances.rowIf(1 - isPosition, row);
             absent += isPosition & ((row - 1) >> (Integer.SIZE - 1));
         }
-        positions.size = foundPositions;
-        balances.size = buckets.size - foundPositions;
-        state.positions.touch(positions, 0);
-        state.balances.touch(balances, 0);
-        state.positions.touchFree(absent);
-        buckets.clear();
+        state.positions.wantFree(absent, 1, wanted.positions);
+        places.clear();
         margined.clear();
     }
 }

@@ -264,7 +264,9 @@ public final class Instrument extends Cursor {
 
     /** The funding that a position owes once the funding index has risen by this much. */
     long fundingOwed(long size, long rise) {
-        return Arithmetic.ceil(size * get(MULTIPLIER), rise, get(DIVISOR) * Arithmetic.MILLION);
+        return multiplier != 0
+                ? Arithmetic.ceil(size * multiplier, rise, Arithmetic.MILLION)
+                : Arithmetic.ceil(size * get(MULTIPLIER), rise, get(DIVISOR) * Arithmetic.MILLION);
     }
 
     /** The most that rounding can cost one incoming order. */

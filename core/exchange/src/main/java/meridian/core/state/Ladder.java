@@ -89,9 +89,21 @@ final class Ladder extends KeyedTable {
         return Chains.hash(key(0, rung));
     }
 
-    /** For reading ahead: a guess at {@link #after}, which is right if that is near. */
-    long peekAfter(long rung) {
-        return (rung & -Long.SIZE) + Long.numberOfTrailingZeros(peek(peekRow(key(0, rung)), MASK) & (-2L << rung));
+    /** The occupied rung just after or just before this one if either shares its mask, and otherwise as {@link #after}. */
+    long near(long rung) {
+        long mask = mask(0, rung) & ~(1L << rung);
+        return mask == 0 ? after(rung) : nearIn(mask, rung);
+    }
+
+    /** For reading ahead: a guess at {@link #near}. */
+    long peekNear(long rung) {
+        return nearIn(peek(peekRow(key(0, rung)), MASK), rung);
+    }
+
+    private static long nearIn(long mask, long rung) {
+        long later = mask & -2L << rung;
+        int bit = later != 0 ? Long.numberOfTrailingZeros(later) : Long.SIZE - 1 - Long.numberOfLeadingZeros(mask);
+        return (rung & -Long.SIZE) + bit;
     }
 
     private long lowestUnder(int tier, long bit) {

@@ -2,15 +2,18 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
+import meridian.core.store.Chains;
 import meridian.core.store.Column;
 import meridian.core.store.KeyedTable;
 import meridian.core.store.Layout;
+import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 
 /**
  * The {@link Level}s, in pages of 14 neighbouring prices. A <i>rung</i> names a book, a side and a price, with better prices lower.
  *
- * <p>A page exists while one of its prices is occupied. The pages of one side of a book are linked in order, and end with one
+ * <p>A page exists while one of its prices is occupied, and a little longer: it is often wanted again soon, and many are cheaper to
+ * remove together. The pages of one side of a book are linked in order, and end with one
  * that is always empty. So the {@link Ladder} is needed only to find a new page's place. A larger page would be made less often,
  * but a trader who scatters orders could then take more memory for each.
  */
@@ -32,7 +35,12 @@ final class Levels extends KeyedTable {
     private static final Column PREVIOUS = LAYOUT.derived("previous", 25);
     private static final Column NEXT = LAYOUT.derived("next", 25);
 
+    /** It bounds both the memory of empty pages and the time taken to pass over them. */
+    private static final int MOST_EMPTIED = 256;
+
     final Ladder ladder;
+    private final Numbers emptied = new Numbers(MOST_EMPTIED);
+    private final Numbers around = new Numbers(2 * MOST_EMPTIED);
 
     Levels(Store store) {
         super(store, LAYOUT);
@@ -67,14 +75,32 @@ final class Levels extends KeyedTable {
 
     /** The level with the next worse price on the same side of the same book, or {@link #NONE}. */
     int behind(int level) {
-        checkUnlessTrusting(getInt(checkUnlessTrusting(page(level)), NEXT));
-        return peekBehind(level);
+        int next = level;
+        do {
+            checkUnlessTrusting(page(next));
+            next = peekOnward(next);
+        } while (next != NONE && hasPrice(next) == 0);
+        return next;
     }
 
-    /** Unchecked. It takes any number at all. */
-    int peekBehind(int level) {
-        long later = peek(page(level), OCCUPIED) & (-2L << place(level));
-        return later != 0 ? best(page(level), later) : best((int) peek(page(level), NEXT));
+    /**
+     * Unchecked, and takes any number at all. It gives the page's next occupied level, or else the place before the first price of the
+     * next page, from which it can go on.
+     */
+    int peekOnward(int level) {
+        long later = peek(page(level), OCCUPIED) << FIRST_PAIR & -2L << (level & PAIR_ONES);
+        int within = (level & ~PAIR_ONES) + Long.numberOfTrailingZeros(later);
+        int beyond = peekNext(page(level)) << PAIR_BITS;
+        return beyond + (within - beyond & (int) Arithmetic.maskUnlessZero(later));
+    }
+
+    /** Is 0 for the place before a page's first price, and otherwise 1. */
+    static int hasPrice(int level) {
+        return -(level & PAIR_ONES) >>> Integer.SIZE - 1;
+    }
+
+    int peekNext(int page) {
+        return (int) peek(page, NEXT);
     }
 
     int peekPrevious(int page) {
@@ -89,16 +115,7 @@ final class Levels extends KeyedTable {
         }
         invariant(!ladder.isOccupied(pageKey(rung)), "an occupied price has a page");
         long key = ladder.after(pageKey(rung));
-        return key == 0 ? NONE : best(existing(key));
-    }
-
-    private int best(int page) {
-        long occupied = peek(page, OCCUPIED);
-        return occupied == 0 ? NONE : best(page, occupied);
-    }
-
-    private static int best(int page, long places) {
-        return (page << PAIR_BITS) + FIRST_PAIR + Long.numberOfTrailingZeros(places);
+        return key == 0 ? NONE : behind(existing(key) << PAIR_BITS);
     }
 
     static int place(int level) {
@@ -106,18 +123,52 @@ final class Levels extends KeyedTable {
     }
 
     private int addPage(long key) {
-        long nextKey = ladder.after(key);
-        int next = nextKey == 0 ? enter(key | RANK_ONES) : existing(nextKey);
+        long nearKey = ladder.near(key);
+        int near = nearKey == 0 ? enter(key | RANK_ONES) : existing(nearKey);
+        int next = key(near) > key ? near : getInt(near, NEXT);
         int page = enter(key);
         link(getInt(next, PREVIOUS), page);
         link(page, next);
         return page;
     }
 
-    void removePage(int page) {
-        link(getInt(checkUnlessTrusting(page), PREVIOUS), getInt(page, NEXT));
-        ladder.vacate(key(page));
-        remove(page, WORDS_BEFORE_LEVELS);
+    void onEmptied(int page) {
+        emptied.add(page);
+        if (emptied.size == MOST_EMPTIED) {
+            fetchAroundEmptied();
+            for (int index = 0; index < emptied.size; index++) {
+                removeIfEmpty(emptied.values[index]);
+            }
+            emptied.clear();
+        }
+    }
+
+    private void fetchAroundEmptied() {
+        touch(emptied);
+        around.clear();
+        for (int index = 0; index < emptied.size; index++) {
+            around.add(peekPrevious(emptied.values[index]));
+            around.add(peekNext(emptied.values[index]));
+        }
+        touch(around);
+        around.size = emptied.size;
+        for (int index = 0; index < emptied.size; index++) {
+            around.values[index] = Chains.hash(peekKey(emptied.values[index], WIDTH));
+        }
+        touchFirst(around);
+        for (int index = 0; index < emptied.size; index++) {
+            around.values[index] = Ladder.hashOfMask(peekKey(emptied.values[index], WIDTH));
+        }
+        ladder.touchFirst(around);
+    }
+
+    /** One that was emptied twice has gone by its second turn. */
+    private void removeIfEmpty(int page) {
+        if (key(checkUnlessTrusting(page)) != 0 && !is(page, OCCUPIED)) {
+            link(getInt(page, PREVIOUS), getInt(page, NEXT));
+            ladder.vacate(key(page));
+            remove(page, WORDS_BEFORE_LEVELS);
+        }
     }
 
     private int enter(long key) {

@@ -1,79 +1,103 @@
 package meridian.core.state;
 
 import meridian.core.store.Chains;
-import meridian.core.store.Numbers;
 
 /** The part of a {@link Prefetch} that fetches what orders need in order to rest: the end of a queue, or the place for a new page. */
 final class LevelsPrefetch {
     private final Levels levels;
     private final Ladder ladder;
-    private final Orders orders;
+    private final Wanted wanted;
+
+    // For each order, and from the third step on for each whose page is not at the head of its chain.
     private final long[] rungs;
-    private final long[] newPages;
-    private final Numbers pages;
-    private final Numbers joined;
-    private final Numbers rows;
+    private final int[] found;
+
     private int count;
+    private int steps;
 
-    LevelsPrefetch(State state, int capacity) {
-        levels = state.levels;
-        ladder = levels.ladder;
-        orders = state.orders;
+    LevelsPrefetch(State state, Wanted wanted, int capacity) {
+        this.levels = state.levels;
+        this.ladder = levels.ladder;
+        this.wanted = wanted;
         rungs = new long[capacity];
-        newPages = new long[capacity + 1];
-        pages = new Numbers(capacity);
-        joined = new Numbers(capacity);
-        rows = new Numbers(capacity);
+        found = new int[capacity];
     }
 
+    /** All must come before the first step. */
     void expect(long rung) {
-        rungs[count++] = rung;
+        rungs[count] = rung;
+        found[count] = levels.chains().bucket(Chains.hash(Levels.pageKey(rung)));
+        wanted.levelHeads.half(found[count++]);
     }
 
-    int size() {
-        return count;
+    /** Goes on from what has just been fetched. */
+    void step() {
+        switch (count == 0 ? 0 : ++steps) {
+            case 1 -> findPages();
+            case 2 -> findLastOrders();
+            case 3 -> findMasks();
+            case 4 -> findHeadsOfNearPages();
+            case 5 -> findNearPages();
+            case 6 -> findTheirNeighbours();
+            default -> {}
+        }
     }
 
-    void run() {
+    void clear() {
+        count = steps = 0;
+    }
+
+    private void findPages() {
         for (int index = 0; index < count; index++) {
-            pages.add(Chains.hash(Levels.pageKey(rungs[index])));
+            found[index] = Levels.level(levels.chains().peekFirst(found[index]), rungs[index]);
+            wanted.level(found[index]);
         }
-        levels.chains().findHeads(pages);
-        for (int index = 0; index < count; index++) {
-            joined.add(Levels.level(pages.values[index], rungs[index]));
-        }
-        levels.touch(pages, 0);
-        levels.touchWords(joined, Level.WORDS, 0);
+    }
+
+    private void findLastOrders() {
         int missed = 0;
         for (int index = 0; index < count; index++) {
-            newPages[missed] = Levels.pageKey(rungs[index]);
-            long difference = levels.peekKey(pages.values[index], Levels.WIDTH) ^ newPages[missed];
-            int misses = (int) (-difference >>> (Long.SIZE - 1));
-            rows.addIf(1 - misses, Level.peekLast(levels, joined.values[index]));
+            int level = found[index];
+            long difference = levels.peekKey(Levels.page(level), Levels.WIDTH) ^ Levels.pageKey(rungs[index]);
+            int misses = (int) (-difference >>> (Long.SIZE - 1) | difference >>> (Long.SIZE - 1));
+            wanted.orders.rowIf(1 - misses, Level.peekLast(levels, level));
+            rungs[missed] = rungs[index];
+            found[missed] = level;
             missed += misses;
         }
-        orders.touch(rows, 0);
-        touchAroundNewPages(missed);
-        count = 0;
-        pages.clear();
-        joined.clear();
-        rows.clear();
+        count = missed;
+        levels.wantFree(missed, Levels.WIDTH, wanted.levels);
+        for (int index = 0; index < count; index++) {
+            wanted.level(Levels.level(levels.chains().peekNext(Levels.page(found[index])), rungs[index]));
+            found[index] = ladder.chains().bucket(Ladder.hashOfMask(Levels.pageKey(rungs[index])));
+            wanted.ladderHeads.half(found[index]);
+        }
     }
 
-    private void touchAroundNewPages(int missed) {
-        rows.size = missed;
-        for (int index = 0; index < missed; index++) {
-            rows.values[index] = Ladder.hashOfMask(newPages[index]);
+    private void findMasks() {
+        for (int index = 0; index < count; index++) {
+            wanted.ladder.row(ladder.chains().peekFirst(found[index]));
         }
-        ladder.chains().findHeads(rows);
-        ladder.touch(rows, 0);
-        for (int index = 0; index < missed; index++) {
-            rows.values[index] = Chains.hash(ladder.peekAfter(newPages[index]));
+    }
+
+    private void findHeadsOfNearPages() {
+        for (int index = 0; index < count; index++) {
+            found[index] = levels.chains().bucket(Chains.hash(ladder.peekNear(Levels.pageKey(rungs[index]))));
+            wanted.levelHeads.half(found[index]);
         }
-        levels.chains().findHeads(rows);
-        for (int index = 0; index < missed; index++) {
-            rows.values[index] = levels.peekPrevious(rows.values[index]);
+    }
+
+    private void findNearPages() {
+        for (int index = 0; index < count; index++) {
+            found[index] = levels.chains().peekFirst(found[index]);
+            wanted.levels.row(found[index]);
         }
-        levels.touch(rows, 0);
+    }
+
+    private void findTheirNeighbours() {
+        for (int index = 0; index < count; index++) {
+            boolean isAfter = levels.peekKey(found[index], Levels.WIDTH) > Levels.pageKey(rungs[index]);
+            wanted.levels.row(isAfter ? levels.peekPrevious(found[index]) : levels.peekNext(found[index]));
+        }
     }
 }

@@ -1,97 +1,71 @@
 package meridian.core.state;
 
 import meridian.core.store.Buckets;
-import meridian.core.store.Numbers;
 
 /** The part of a {@link Prefetch} that goes from a session and an order's reference to its account and its index entry. */
 final class OwnersPrefetch {
     private final State state;
-    private final OrderIndex index;
-    private final Numbers sessions;
-    private final Numbers accounts;
+    private final Wanted wanted;
+    private final int[] sessions;
+    private final int[] accounts;
     private final long[] keys;
+    private final int[] buckets;
+    private int size;
 
-    private final Numbers buckets;
-
-    OwnersPrefetch(State state, int capacity) {
+    OwnersPrefetch(State state, Wanted wanted, int capacity) {
         this.state = state;
-        index = state.openOrders.index;
-        sessions = new Numbers(capacity);
-        accounts = new Numbers(capacity);
+        this.wanted = wanted;
+        sessions = new int[capacity];
+        accounts = new int[capacity];
         keys = new long[capacity];
-
-        buckets = new Numbers(capacity);
+        buckets = new int[capacity];
     }
 
-    /** Returns the place under which to ask for what {@link #run} finds. */
+    /** Returns the place under which to ask for what the later steps find. */
     int expect(int session, long orderRef) {
-        return expectKey(session, OrderIndex.orderKey(session, orderRef));
+        wanted.sessions.row(session);
+        sessions[size] = session;
+        keys[size] = OrderIndex.orderKey(session, orderRef);
+        return size++;
     }
 
-    /** As {@link #expect}, for the newest of the session's orders on a book. */
-    int expectRing(int session, int instrument) {
-        return expectKey(session, OrderIndex.ringKey(session, instrument));
+    /** For an entry whose account is known, which needs no {@link #findAccounts}. */
+    void expectKey(int account, long key) {
+        accounts[size] = account;
+        keys[size++] = key;
     }
 
-    private int expectKey(int session, long key) {
-        keys[sessions.size] = key;
-        sessions.add(session);
-        return sessions.size - 1;
-    }
-
-    /** As {@link #expect}, when the account is known. Then it must be known for all, and {@link #findAccounts} is left out. */
-    void expect(int session, int account, long orderRef) {
-        accounts.values[expect(session, orderRef)] = account;
-    }
-
-    void run() {
-        fetchSessions();
-        findAccounts();
-        fetchAccounts();
-        fetchBuckets();
-    }
-
-    void fetchSessions() {
-        state.sessions.touch(sessions, 0);
-    }
-
-    private void findAccounts() {
-        for (int place = 0; place < sessions.size; place++) {
-            accounts.values[place] = (int) state.sessions.peek(sessions.values[place], Session.ACCOUNT);
+    void findAccounts() {
+        for (int place = 0; place < size; place++) {
+            accounts[place] = (int) state.sessions.peek(sessions[place], Session.ACCOUNT);
+            wanted.accounts.row(accounts[place]);
         }
     }
 
-    void fetchAccounts() {
-        accounts.size = sessions.size;
-        state.accounts.touch(accounts, 0);
-    }
-
-    void fetchBuckets() {
-        buckets.size = sessions.size;
-        for (int place = 0; place < buckets.size; place++) {
-            buckets.values[place] =
-                    Buckets.home(Account.peekIndexBlock(state.accounts, accounts.values[place]), keys[place]);
+    void findBuckets() {
+        for (int place = 0; place < size; place++) {
+            buckets[place] = Buckets.home(Account.peekIndexBlock(state.accounts, accounts[place]), keys[place]);
+            wanted.orderBuckets.word(buckets[place]);
         }
-        index.buckets.touchWords(buckets, 1, 0);
     }
 
     int size() {
-        return sessions.size;
+        return size;
     }
 
     int session(int place) {
-        return sessions.values[place];
+        return sessions[place];
     }
 
     int account(int place) {
-        return accounts.values[place];
+        return accounts[place];
     }
 
     int order(int place) {
-        return index.buckets.peek(buckets.values[place], keys[place]);
+        return state.openOrders.index.buckets.peek(buckets[place], keys[place]);
     }
 
     void clear() {
-        sessions.clear();
+        size = 0;
     }
 }

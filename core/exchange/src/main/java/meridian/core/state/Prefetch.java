@@ -10,70 +10,60 @@ import meridian.protocol.sbe.Side;
  *
  * <p>A request follows chains of five or so lookups, each waiting for memory before the next can start. Java has no
  * prefetch instruction, but a processor overlaps loads that stand close together and do not depend on each other. So this
- * takes one step for all the requests at a time: it lists the places from what is already cached, and then touches them
- * in a tight loop. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
+ * takes one <i>step</i> along all the chains at a time: it lists the {@link Wanted} lines from what is already cached, and then touches them
+ * in tight loops. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
     /** The most that may be expected at once. */
-    private static final int REQUESTS = 256;
+    private static final int REQUESTS = 128;
 
-    /** The most open orders that are fetched, for each request on average. */
+    /** The most resting orders that are fetched, for each request on average. */
     private static final int ORDERS = 3;
 
+    private static final int MOST_ORDERS = ORDERS * REQUESTS;
     private static final int FIRST_STEPS = 8;
 
     private final Instruments instruments;
     private final Accounts accounts;
     private final Orders orders;
-    private final Levels levels;
+    private final Wanted wanted;
     private final OwnersPrefetch owners;
     private final OwnersPrefetch rings;
     private final HoldingsPrefetch holdings;
     private final SweepPrefetch sweeps;
     private final LevelsPrefetch resting;
-    private final int capacity;
+    private final LevelsPrefetch moving;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
-    private final long[] prices;
-    private final long[] quantities;
-    private final int[] sells;
+    private final long[] prices = new long[REQUESTS];
+    private final long[] quantities = new long[REQUESTS];
+    private final int[] sells = new int[REQUESTS];
 
     // The places of new orders, and of cancels and replaces.
-    private final Numbers placing;
-    private final Numbers changing;
+    private final Numbers placing = new Numbers(REQUESTS);
+    private final Numbers changing = new Numbers(REQUESTS);
 
-    /** The rows of the orders that are named by a request, and then of those that will be met or cancelled unasked. */
-    private final Numbers changed;
+    /** Of the new orders. */
+    private final Numbers books = new Numbers(REQUESTS);
 
-    private final Numbers books;
-    private final Numbers neighbours;
-    private final Numbers secondLines;
-    private final Numbers touchedLevels;
-    private final Numbers pages;
+    // The rows of the orders that a request names, and of those that will be met or cancelled unasked.
+    private final Numbers named = new Numbers(REQUESTS);
+    private final Numbers met = new Numbers(MOST_ORDERS);
+
+    private final Numbers picked = new Numbers(REQUESTS + MOST_ORDERS);
+    private int mostMet;
 
     Prefetch(State state) {
-
-        capacity = ORDERS * REQUESTS;
         instruments = state.instruments;
         accounts = state.accounts;
         orders = state.orders;
-        levels = state.levels;
-        owners = new OwnersPrefetch(state, capacity);
-        rings = new OwnersPrefetch(state, REQUESTS + capacity);
-        holdings = new HoldingsPrefetch(state, REQUESTS + capacity);
-        sweeps = new SweepPrefetch(state, REQUESTS, capacity);
-        prices = new long[REQUESTS];
-        quantities = new long[REQUESTS];
-        sells = new int[REQUESTS];
-        placing = new Numbers(REQUESTS);
-        changing = new Numbers(REQUESTS);
-        changed = new Numbers(capacity);
-        books = new Numbers(capacity);
-        neighbours = new Numbers(2 * capacity + REQUESTS);
-        secondLines = new Numbers(capacity);
-        touchedLevels = new Numbers(REQUESTS + capacity);
-        pages = new Numbers(REQUESTS + capacity);
-        resting = new LevelsPrefetch(state, REQUESTS);
+        wanted = new Wanted(state);
+        owners = new OwnersPrefetch(state, wanted, MOST_ORDERS);
+        rings = new OwnersPrefetch(state, wanted, REQUESTS + MOST_ORDERS);
+        holdings = new HoldingsPrefetch(state, wanted, REQUESTS + MOST_ORDERS);
+        sweeps = new SweepPrefetch(state, wanted, REQUESTS, MOST_ORDERS);
+        resting = new LevelsPrefetch(state, wanted, REQUESTS);
+        moving = new LevelsPrefetch(state, wanted, REQUESTS);
     }
 
     public void expectOrder(int session, long orderRef, int instrument, Side side, long price, long quantity) {
@@ -95,19 +85,28 @@ public final class Prefetch {
         prices[place] = price;
     }
 
+    /** For a request that needs no more, such as one that has been shed. */
+    public void expectSession(int session) {
+        wanted.sessions.row(session);
+    }
+
     /** For the requests that are expected. */
     public void run() {
-        if (placing.size + changing.size > 1) {
-            instruments.touchWhole(books);
-            owners.run();
-            for (int index = 0; index < changing.size; index++) {
-                changed.add(owners.order(changing.values[index]));
-            }
-            orders.touch(changed, 0);
+        instruments.touchWhole(books);
+        wanted.fetch();
+        if (owners.size() > 1) {
+            mostMet = ORDERS * owners.size();
+            owners.findAccounts();
             listPlaced();
+            step();
+            owners.findBuckets();
+            listJoinedRings();
+            step();
+            listNamed();
+            step();
             listReplaced();
             owners.clear();
-            fetchAroundChanged(ORDERS * (placing.size + changing.size));
+            fetchAroundOrders();
         }
         owners.clear();
         placing.clear();
@@ -121,23 +120,39 @@ public final class Prefetch {
     }
 
     /** For a walk down one side of a book that no request announces. It fetches no more than so many orders. */
-    public void beforeSweep(BookSide resting, long limit, long quantity, int most) {
-        sweeps.expect(resting, limit, quantity);
-        fetchAroundChanged(most);
+    public void beforeSweep(BookSide side, long limit, long quantity, int most) {
+        mostMet = Math.min(most, MOST_ORDERS);
+        sweeps.expect(side, limit, quantity);
+        fetchAroundOrders();
     }
 
     /** The same for a walk that only reads the orders. */
-    public void beforeWalk(BookSide resting, long limit, int most) {
-        sweeps.expect(resting, limit, Long.MAX_VALUE);
-        sweeps.run(changed, Math.min(most, capacity));
-        changed.clear();
+    public void beforeWalk(BookSide side, long limit, int most) {
+        mostMet = Math.min(most, MOST_ORDERS);
+        sweeps.expect(side, limit, Long.MAX_VALUE);
+        finishSweeps();
+        met.clear();
     }
 
     void beforeCancelling(Numbers rows) {
         for (int index = 0; index < rows.size; index++) {
-            changed.add(rows.values[index]);
+            met.add(rows.values[index]);
         }
-        fetchAroundChanged(0);
+        fetchAroundOrders();
+    }
+
+    /** The chains that need nothing of the others go on beside them. */
+    private void step() {
+        wanted.fetch();
+        sweeps.step(met, mostMet);
+        resting.step();
+        moving.step();
+    }
+
+    private void finishSweeps() {
+        while (sweeps.isGoing()) {
+            step();
+        }
     }
 
     private void listPlaced() {
@@ -145,105 +160,125 @@ public final class Prefetch {
             int place = placing.values[index];
             BookSide side = instruments.peekSide(books.values[index], sells[place]);
             if (side != null) {
-                holdings.expect(owners.account(place), side, listArrival(side, prices[place], quantities[place]));
-                if (Account.peekHasRings(accounts, owners.account(place))) {
-                    rings.expectRing(owners.session(place), side.instrument.id());
-                }
+                holdings.expect(
+                        owners.account(place), side, listArrival(side, prices[place], quantities[place], resting));
             }
+        }
+    }
+
+    private void listJoinedRings() {
+        for (int index = 0; index < placing.size; index++) {
+            int place = placing.values[index];
+            if (Account.peekHasRings(accounts, owners.account(place))) {
+                rings.expectKey(owners.account(place), OrderIndex.ringKey(owners.session(place), books.values[index]));
+            }
+        }
+    }
+
+    private void listNamed() {
+        for (int index = 0; index < changing.size; index++) {
+            named.add(owners.order(changing.values[index]));
+            wanted.orders.row(named.values[index]);
         }
     }
 
     private void listReplaced() {
-        neighbours.clear();
+        picked.clear();
         for (int index = 0; index < changing.size; index++) {
-            neighbours.addIf((int) (-prices[changing.values[index]] >>> (Long.SIZE - 1)), index);
+            picked.addIf((int) (-prices[changing.values[index]] >>> (Long.SIZE - 1)), index);
         }
-        for (int next = 0; next < neighbours.size; next++) {
-            int order = changed.values[neighbours.values[next]];
-            long price = prices[changing.values[neighbours.values[next]]];
+        for (int next = 0; next < picked.size; next++) {
+            int order = named.values[picked.values[next]];
             BookSide side = sideOf(order);
             if (side != null) {
-                listArrival(side, price, orders.peek(order, Order.OPEN));
+                listArrival(side, prices[changing.values[picked.values[next]]], orders.peek(order, Order.OPEN), moving);
             }
         }
     }
 
-    private BookSide sideOf(int order) {
-        return instruments.peekSide((int) orders.peek(order, Order.INSTRUMENT), (int) orders.peek(order, Order.SELLS));
-    }
-
     /** Returns 1 if it will trade, and 0 if it will rest. */
-    private int listArrival(BookSide side, long price, long quantity) {
+    private int listArrival(BookSide side, long price, long quantity, LevelsPrefetch levels) {
         if (side.crosses(price) || price == 0 && side.opposite().bestPrice() != 0) {
             sweeps.expect(side.opposite(), price, quantity);
             return 1;
         }
-        resting.expect(side.rung(price));
+        levels.expect(side.rung(price));
         return 0;
     }
 
-    /** Steps that do not depend on each other stand together, so that their waits overlap. */
-    private void fetchAroundChanged(int most) {
+    private void fetchAroundOrders() {
+        finishSweeps();
+        picked.clear();
+        for (int index = 0; index < named.size; index++) {
+            listAround(named.values[index], 0);
+        }
+        for (int index = 0; index < met.size; index++) {
+            listAround(met.values[index], 1);
+            listOwner(met.values[index]);
+        }
+        step();
         int joinedRings = rings.size();
-        sweeps.run(changed, Math.min(most, capacity));
-        listAroundChanged();
-        owners.fetchAccounts();
-        owners.fetchSessions();
-        orders.touch(neighbours, 0);
-        orders.touch(secondLines, 1);
-        levels.touch(pages, 0);
-        levels.touchWords(touchedLevels, Level.WORDS, 0);
-        owners.fetchBuckets();
-        holdings.fetchBuckets();
-        touchRings(joinedRings);
-        holdings.fetchRows();
-        orders.touchFree(resting.size() * 5 / 4 - changed.size);
-        resting.run();
-        changed.clear();
+        listLeftRings();
+        owners.findBuckets();
+        rings.findBuckets();
+        holdings.findBuckets();
+        step();
+        for (int place = 0; place < joinedRings; place++) {
+            wantWhole(rings.order(place));
+        }
+        holdings.findRows();
+        orders.wantFree(placing.size * 5 / 4 - named.size - met.size, 1, wanted.orders);
+        wanted.fetch();
+
+        named.clear();
+        met.clear();
         owners.clear();
-    }
-
-    private void listAroundChanged() {
-        neighbours.clear();
-        secondLines.clear();
-        pages.clear();
-        touchedLevels.clear();
-        for (int index = 0; index < changed.size; index++) {
-            int order = changed.values[index];
-            int account = (int) orders.peek(order, Order.ACCOUNT);
-            int unnamed = index < changing.size ? 0 : 1;
-            BookSide side = sideOf(order);
-            if (side != null) {
-                holdings.expect(account, side, unnamed);
-            }
-            if (unnamed == 1) {
-                owners.expect((int) orders.peek(order, Order.SESSION), account, orders.peek(order, Order.ORDER_REF));
-            }
-            int level = Order.peekLevel(orders, order);
-            touchedLevels.add(level);
-            pages.add(Levels.page(level));
-            neighbours.add((int) orders.peek(order, Order.QUEUE.previous()));
-            neighbours.add((int) orders.peek(order, Order.QUEUE.next()));
-            secondLines.addIf((int) orders.peek(order, Order.USES_SECOND_LINE), order);
-        }
-    }
-
-    private void touchRings(int joined) {
-        neighbours.clear();
-        for (int index = 0; index < secondLines.size; index++) {
-            int order = secondLines.values[index];
-            if (orders.peek(order, Order.OF_SESSION.next()) != NONE) {
-                neighbours.add((int) orders.peek(order, Order.OF_SESSION.previous()));
-                neighbours.add((int) orders.peek(order, Order.OF_SESSION.next()));
-                rings.expectRing((int) orders.peek(order, Order.SESSION), (int) orders.peek(order, Order.INSTRUMENT));
-            }
-        }
-        rings.run();
-        for (int index = 0; index < joined; index++) {
-            neighbours.add(rings.order(index));
-        }
-        orders.touch(neighbours, 0);
-        orders.touch(neighbours, 1);
         rings.clear();
+        resting.clear();
+        moving.clear();
+    }
+
+    /** @param trades 1 or 0 */
+    private void listAround(int order, int trades) {
+        BookSide side = sideOf(order);
+        if (side != null) {
+            holdings.expect((int) orders.peek(order, Order.ACCOUNT), side, trades);
+        }
+        wanted.level(Order.peekLevel(orders, order));
+        wanted.orders.row((int) orders.peek(order, Order.QUEUE.previous()));
+        wanted.orders.row((int) orders.peek(order, Order.QUEUE.next()));
+        int usesSecondLine = (int) orders.peek(order, Order.USES_SECOND_LINE);
+        wanted.orders.secondLineIf(usesSecondLine, order);
+        picked.addIf(usesSecondLine, order);
+    }
+
+    private void listOwner(int order) {
+        int session = (int) orders.peek(order, Order.SESSION);
+        int account = (int) orders.peek(order, Order.ACCOUNT);
+        wanted.sessions.row(session);
+        wanted.accounts.row(account);
+        owners.expectKey(account, OrderIndex.orderKey(session, orders.peek(order, Order.ORDER_REF)));
+    }
+
+    private void listLeftRings() {
+        for (int index = 0; index < picked.size; index++) {
+            int order = picked.values[index];
+            if (orders.peek(order, Order.OF_SESSION.next()) != NONE) {
+                wantWhole((int) orders.peek(order, Order.OF_SESSION.previous()));
+                wantWhole((int) orders.peek(order, Order.OF_SESSION.next()));
+                long key = OrderIndex.ringKey(
+                        (int) orders.peek(order, Order.SESSION), (int) orders.peek(order, Order.INSTRUMENT));
+                rings.expectKey((int) orders.peek(order, Order.ACCOUNT), key);
+            }
+        }
+    }
+
+    private void wantWhole(int order) {
+        wanted.orders.row(order);
+        wanted.orders.secondLineIf(1, order);
+    }
+
+    private BookSide sideOf(int order) {
+        return instruments.peekSide((int) orders.peek(order, Order.INSTRUMENT), (int) orders.peek(order, Order.SELLS));
     }
 }

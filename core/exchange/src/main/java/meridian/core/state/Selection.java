@@ -64,7 +64,7 @@ public final class Selection {
     }
 
     private void keepWanted() {
-        table.touch(offered, 0);
+        table.touch(offered);
 
         for (int index = 0; index < offered.size; index++) {
             if (wanted.test(order.moveTo(offered.values[index]))) {

@@ -4,12 +4,13 @@ import meridian.core.store.Numbers;
 
 /**
  * The part of a {@link Prefetch} that finds the resting orders which takers will meet. All the takers on one side of one
- * book count as one <i>sweep</i>, since each begins where the last ended. In each round every sweep enters one more level,
+ * book count as one <i>sweep</i>, since each begins where the last ended. In each step every sweep enters one more level,
  * and every queue that has been entered gives one more order.
  */
 final class SweepPrefetch {
     private final Orders orders;
     private final Levels levels;
+    private final Wanted lines;
 
     /** By side of a book: its sweep, unless that is another side's. */
     private final short[] sweepOfSide = new short[2 * (Instruments.MAX_ID + 1)];
@@ -25,10 +26,8 @@ final class SweepPrefetch {
     private final Numbers queues;
     private final long[] wantedOfQueue;
 
-    private final Numbers pages;
-    private final Numbers partlyFilled;
-
-    SweepPrefetch(State state, int takers, int makers) {
+    SweepPrefetch(State state, Wanted lines, int takers, int makers) {
+        this.lines = lines;
         orders = state.orders;
         levels = state.levels;
         sweeps = new Numbers(takers);
@@ -36,8 +35,7 @@ final class SweepPrefetch {
         lastRungs = new long[takers + 1];
         wanted = new long[takers + 1];
         queues = new Numbers(makers);
-        pages = new Numbers(takers);
-        partlyFilled = new Numbers(makers);
+
         wantedOfQueue = new long[makers + 1];
     }
 
@@ -51,6 +49,7 @@ final class SweepPrefetch {
             sweep = sweeps.size;
             sweepOfSide[side] = (short) sweep;
             sweeps.add(best);
+            lines.level(best);
             liveRungs[sweep] = instrument.perpetualBit()
                     * resting.rung(instrument.referencePrice() + resting.signed(instrument.lapseDistance()));
             lastRungs[sweep] = 0;
@@ -60,46 +59,49 @@ final class SweepPrefetch {
         wanted[sweep] += quantity;
     }
 
-    /** Adds the orders to the list, until it has this many. */
-    void run(Numbers makers, int most) {
-        while (sweeps.size > 0 && makers.size + queues.size + sweeps.size <= most) {
+    boolean isGoing() {
+        return sweeps.size + queues.size > 0;
+    }
+
+    /** Goes on from what has just been fetched. It adds the orders to the list, until that has this many. */
+    void step(Numbers makers, int most) {
+        meetOrders(makers);
+        if (makers.size + queues.size + sweeps.size <= most) {
             enterLevels();
-            meetOrders(makers);
+        } else {
+            sweeps.clear();
+            queues.size = Math.max(0, Math.min(queues.size, most - makers.size));
         }
-        while (queues.size > 0 && makers.size + queues.size <= most) {
-            meetOrders(makers);
+        for (int queue = 0; queue < queues.size; queue++) {
+            lines.orders.row(queues.values[queue]);
         }
-        orders.touch(partlyFilled, 1);
-        partlyFilled.clear();
-        sweeps.clear();
-        queues.clear();
+        for (int sweep = 0; sweep < sweeps.size; sweep++) {
+            lines.level(sweeps.values[sweep]);
+        }
     }
 
     private void enterLevels() {
         int count = sweeps.size;
-        pages.clear();
-        for (int sweep = 0; sweep < count; sweep++) {
-            pages.add(Levels.page(sweeps.values[sweep]));
-        }
-        levels.touch(pages, 0);
-        levels.touchWords(sweeps, Level.WORDS, 0);
         sweeps.clear();
         for (int sweep = 0; sweep < count; sweep++) {
             int level = sweeps.values[sweep];
+            long rung = levels.rung(level);
+            int within = noneNegative(lastRungs[sweep] - rung);
+            int met = within & Levels.hasPrice(level);
             wantedOfQueue[queues.size] = wanted[sweep];
-            queues.add(Level.peekFirst(levels, level));
-            long left = wanted[sweep]
-                    - noneNegative(levels.rung(level) - liveRungs[sweep]) * Level.peekQuantity(levels, level);
-            int next = levels.peekBehind(level);
+            queues.addIf(met, Level.peekFirst(levels, level));
+            long left =
+                    wanted[sweep] - (met & noneNegative(rung - liveRungs[sweep])) * Level.peekQuantity(levels, level);
+            int next = levels.peekOnward(level);
             liveRungs[sweeps.size] = liveRungs[sweep];
             lastRungs[sweeps.size] = lastRungs[sweep];
             wanted[sweeps.size] = left;
-            sweeps.addIf(noneNegative((left - 1) | (next - 1) | (lastRungs[sweep] - levels.rung(next))), next);
+            sweeps.addIf(within & noneNegative((left - 1) | (next - 1)), next);
         }
     }
 
     private void meetOrders(Numbers makers) {
-        orders.touch(queues, 0);
+
         int count = queues.size;
         queues.clear();
         for (int queue = 0; queue < count; queue++) {
@@ -107,7 +109,7 @@ final class SweepPrefetch {
             makers.add(row);
             long left = wantedOfQueue[queue] - orders.peek(row, Order.OPEN);
             int next = (int) orders.peek(row, Order.QUEUE.next());
-            partlyFilled.addIf(1 - noneNegative(left), row);
+            lines.orders.secondLineIf(1 - noneNegative(left), row);
             wantedOfQueue[queues.size] = left;
             queues.addIf(noneNegative((left - 1) | (next - 1)), next);
         }

@@ -18,6 +18,9 @@ public final class Chains {
     private static final int LINE_BITS = 4;
     private static final int LINE_BUCKETS = 1 << LINE_BITS;
 
+    private static final int SPLITS = 128;
+
+    private final Numbers twins = new Numbers(SPLITS);
     private final Table table;
     private final SummedSlabs heads;
 
@@ -47,6 +50,16 @@ public final class Chains {
         return heads.getInt(bucket(hash));
     }
 
+    /** For reading ahead: as {@link #next}, for any number at all. */
+    public int peekNext(int row) {
+        return (int) table.peekLong(row * table.width + LINK);
+    }
+
+    /** For reading ahead: as {@link #first}, from the {@link #bucket}. */
+    public int peekFirst(int bucket) {
+        return heads.getInt(bucket);
+    }
+
     public int next(int row) {
         return (int) table.word(row, LINK);
     }
@@ -54,8 +67,8 @@ public final class Chains {
     public void add(int row, int hash) {
         push(row, hash);
         rows++;
-        while (buckets < BUCKETS_PER_ROW * rows) {
-            split();
+        if (buckets < BUCKETS_PER_ROW * rows) {
+            grow();
         }
     }
 
@@ -70,12 +83,21 @@ public final class Chains {
         rows--;
     }
 
-    /** Replaces each hash with the head of its chain, which is mostly its row. */
-    public void findHeads(Numbers hashes) {
-        for (int index = 0; index < hashes.size; index++) {
-            hashes.values[index] = bucket(hashes.values[index]);
+    /** For reading ahead: where {@link #first} looks. */
+    public WantedLines wantedHeads(int capacity) {
+        return new WantedLines(heads, capacity);
+    }
+
+    /** By many buckets at a time, so that the cache misses on their rows overlap. */
+    private void grow() {
+        twins.clear();
+        for (int twin = buckets - half; twins.size < SPLITS; twin++) {
+            twins.add(heads.getInt(twin));
         }
-        heads.replaceWithInts(hashes);
+        table.touch(twins);
+        for (int count = 0; count < SPLITS; count++) {
+            split();
+        }
     }
 
     private void push(int row, int hash) {
@@ -109,7 +131,7 @@ public final class Chains {
     }
 
     /** A bucket that does not exist yet falls back on its twin; by arithmetic, since a branch would be a coin toss. */
-    private int bucket(int hash) {
+    public int bucket(int hash) {
         int bucket = hash & 2 * half - 1;
         return bucket - (half & buckets - 1 - bucket >> 31);
     }

@@ -27,9 +27,17 @@ public abstract class KeyedTable extends PooledTable {
     public final int peekRow(long key) {
         int row = chains.first(Chains.hash(key));
         for (int step = 0; step < TRUSTED_STEPS && row != NONE && peekKey(row, width) != key; step++) {
-            row = (int) peekLong(row * width + Chains.LINK);
+            row = chains.peekNext(row);
         }
         return row;
+    }
+
+    /** Starts bringing into the cache the first row of each hash's chain. It uses up the list. */
+    public final void touchFirst(Numbers hashes) {
+        for (int index = 0; index < hashes.size; index++) {
+            hashes.values[index] = chains.first(hashes.values[index]);
+        }
+        touch(hashes);
     }
 
     /** For reading ahead. */

@@ -10,16 +10,14 @@ public abstract class PooledTable extends Table {
         freeRows = new SummedSlabs(store);
     }
 
-    /** Starts bringing into the cache the free rows that will be taken next. */
-    public final void touchFree(int rows) {
-        long sum = 0;
-        for (int place = Math.max(0, free - rows); place < free; place++) {
-            sum += peekLong(freeRows.getInt(place) * width);
+    /** Lists the first words of the free rows that will be taken next. */
+    public final void wantFree(int rows, int words, WantedLines wanted) {
+        for (int others = 0; others < rows; others++) {
+            int row = others < free ? freeRows.getInt(free - 1 - others) : highestRow() + 1 + others - free;
+            for (int word = 0; word < words; word += Words.PER_LINE) {
+                wanted.word(row * width + word);
+            }
         }
-        for (int fresh = 1; fresh <= rows - free; fresh++) {
-            sum += peekLong((highestRow() + fresh) * width);
-        }
-        touched = sum;
     }
 
     protected final int take(long key) {

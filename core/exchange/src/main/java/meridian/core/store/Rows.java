@@ -33,13 +33,14 @@ abstract class Rows extends Slabs {
         return Words.load(anySlab(slabIndex(row, width)), start(row, width), Words.KEY);
     }
 
-    /** Starts bringing one cache line of each row into the cache. The rows need not exist. */
-    public final void touch(Numbers rows, int line) {
-        touchWords(rows, width, line * Words.PER_LINE);
+    /** Starts bringing the first cache line of each row into the cache. The rows need not exist. */
+    public final void touch(Numbers rows) {
+        touchWords(rows, width);
     }
 
     static long start(int row, int width) {
-        return ((long) row & WORDS / width - 1) * width * Long.BYTES;
+        int bits = Integer.numberOfTrailingZeros(width);
+        return ((long) row & (WORDS >> bits) - 1) * Long.BYTES << bits;
     }
 
     final long[] slabOrNull(int row, int width) {

@@ -57,25 +57,21 @@ public class Slabs {
         return Words.load(anySlab(index >>> BITS), offset(index), 0);
     }
 
-    /** Starts bringing into the cache the word at each of these numbers times a stride, plus an offset. They need not exist. */
-    public final void touchWords(Numbers numbers, int stride, int offset) {
+    /** Starts bringing into the cache the word at each of these numbers times a stride. They need not exist. */
+    public final void touchWords(Numbers numbers, int stride) {
+        touchWords(numbers.values, numbers.size, stride);
+    }
+
+    final void touchWords(int[] values, int size, int stride) {
         // The shorter this loop, the more of its loads the processor has under way at once.
         long[][] all = readable;
-        int[] values = numbers.values;
+
         long sum = 0;
-        for (int index = 0, size = numbers.size; index < size; index++) {
-            int word = values[index] * stride + offset;
+        for (int index = 0; index < size; index++) {
+            int word = values[index] * stride;
             sum += Words.load(Objects.requireNonNull(all[word >>> BITS & all.length - 1]), offset(word), 0);
         }
         touched = sum;
-    }
-
-    /** For reading ahead: replaces each number with the half of a word that it counts to. */
-    public final void replaceWithInts(Numbers numbers) {
-        int[] values = numbers.values;
-        for (int index = 0, size = numbers.size; index < size; index++) {
-            values[index] = UnsafeApi.getInt(anySlab(values[index] >>> BITS + 1), halfOffset(values[index]));
-        }
     }
 
     /** Counts in halves of words, and takes any index at all. */

@@ -107,6 +107,10 @@ final class Matching {
         long limit = incoming.order.price();
         long firstFeedNumber = instrument.lastFeedNumber() + 1;
         meetings = 0;
+        if (incoming.order.isImposed() && side.crosses(limit)) {
+            prefetch.beforeSweep(
+                    side.opposite(), limit, wanted.applyAsLong(side.opposite().bestPrice()), MEETINGS_PER_UNIT);
+        }
         while (incoming.order.open() > 0 && side.crosses(limit)) {
             if (meetings == MAX_MEETINGS
                     || meetings == mostMeetings(true)
@@ -121,7 +125,7 @@ final class Matching {
             }
             boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || incoming.order.isImposed();
             if (unforeseen && Prefetch.isDueAfter(meetings)) {
-                prefetch.beforeSweep(side.opposite(), limit, incoming.order.open(), 2 * meetings);
+                prefetch.beforeSweep(side.opposite(), limit, takes, 2 * meetings);
             }
             if (Risk.hasLapsed(side.opposite(), resting.order)) {
                 cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);

@@ -2,7 +2,6 @@ package meridian.core.wire;
 
 import static meridian.core.store.Invariant.invariant;
 
-import meridian.protocol.Channel;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 
 /**
@@ -37,10 +36,10 @@ final class Draft {
     }
 
     /** The caller may write a block of its full length, of which only as much is kept as the header says. */
-    Draft begin(Channel channel, int key, long number, long header) {
+    Draft begin(int channel, int key, long number, long header) {
         invariant(header != 0, "the active version has every output that is sent");
         long at = end;
-        Bytes.putInt64(bytes, at, stream(channel.ordinal(), key));
+        Bytes.putInt64(bytes, at, stream(channel, key));
         Bytes.putInt64(bytes, at + NUMBER, number);
         Bytes.putInt64(bytes, at + MESSAGE, header);
         block = at + BLOCK;

@@ -25,6 +25,10 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * {@link Feed} or {@link ClearingReports} wrote them. A message has the header and the fields of the active cluster version.
  */
 final class Encoder {
+    private static final int RESPONSE = Publisher.code(Channel.RESPONSE);
+    private static final int FEED = Publisher.code(Channel.FEED);
+    private static final int CLEARING = Publisher.code(Channel.CLEARING);
+
     private final ClusterVersions known;
     private final Draft draft;
 
@@ -108,7 +112,7 @@ final class Encoder {
     }
 
     private void accepted(long head) {
-        begin(Channel.RESPONSE, head, next())
+        begin(RESPONSE, head, next())
                 .int64(OrderAcceptedEncoder.clientOrderIdEncodingOffset(), next())
                 .int16(OrderAcceptedEncoder.instrumentIdEncodingOffset(), wide(head))
                 .int8(OrderAcceptedEncoder.sideEncodingOffset(), small(head))
@@ -117,7 +121,7 @@ final class Encoder {
     }
 
     private void cancelled(long head) {
-        begin(Channel.RESPONSE, head, next())
+        begin(RESPONSE, head, next())
                 .int64(OrderCancelledEncoder.clientOrderIdEncodingOffset(), next())
                 .int64(OrderCancelledEncoder.orderRefEncodingOffset(), next())
                 .int64(OrderCancelledEncoder.quantityEncodingOffset(), next())
@@ -125,7 +129,7 @@ final class Encoder {
     }
 
     private void replaced(long head) {
-        begin(Channel.RESPONSE, head, next())
+        begin(RESPONSE, head, next())
                 .int64(OrderReplacedEncoder.clientOrderIdEncodingOffset(), next())
                 .int64(OrderReplacedEncoder.orderRefEncodingOffset(), next())
                 .int64(OrderReplacedEncoder.priceEncodingOffset(), next())
@@ -135,7 +139,7 @@ final class Encoder {
     }
 
     private void rejected(long head) {
-        begin(Channel.RESPONSE, head, next())
+        begin(RESPONSE, head, next())
                 .int64(RejectedEncoder.clientOrderIdEncodingOffset(), next())
                 .int8(RejectedEncoder.reasonEncodingOffset(), small(head))
                 .int64(RejectedEncoder.detailEncodingOffset(), next());
@@ -143,7 +147,7 @@ final class Encoder {
 
     private void added(long head) {
         long number = next();
-        begin(Channel.FEED, head, number)
+        begin(FEED, head, number)
                 .int16(BookOrderAddedEncoder.instrumentIdEncodingOffset(), key(head))
                 .int64(BookOrderAddedEncoder.numberEncodingOffset(), number)
                 .int64(BookOrderAddedEncoder.orderIdEncodingOffset(), next())
@@ -155,7 +159,7 @@ final class Encoder {
 
     private void reduced(long head) {
         long number = next();
-        begin(Channel.FEED, head, number)
+        begin(FEED, head, number)
                 .int16(BookOrderReducedEncoder.instrumentIdEncodingOffset(), key(head))
                 .int64(BookOrderReducedEncoder.numberEncodingOffset(), number)
                 .int64(BookOrderReducedEncoder.orderIdEncodingOffset(), next())
@@ -174,7 +178,7 @@ final class Encoder {
 
     private void traded(long head) {
         long number = next();
-        begin(Channel.FEED, head, number)
+        begin(FEED, head, number)
                 .int16(BookTradeEncoder.instrumentIdEncodingOffset(), instrument)
                 .int64(BookTradeEncoder.numberEncodingOffset(), number)
                 .int64(BookTradeEncoder.orderIdEncodingOffset(), next())
@@ -197,7 +201,7 @@ final class Encoder {
         proceeds = next();
         funding = next();
         balance = next();
-        begin(Channel.RESPONSE, head, number)
+        begin(RESPONSE, head, number)
                 .int64(OrderFilledEncoder.clientOrderIdEncodingOffset(), Responses.UNSOLICITED)
                 .int64(OrderFilledEncoder.orderRefEncodingOffset(), orderRef)
                 .int64(OrderFilledEncoder.executionIdEncodingOffset(), executionId)
@@ -214,7 +218,7 @@ final class Encoder {
     }
 
     private void cleared(long head) {
-        begin(Channel.CLEARING, head, next())
+        begin(CLEARING, head, next())
                 .int64(ClearingFillEncoder.sinceLastReportEncodingOffset(), next())
                 .int64(ClearingFillEncoder.reportNumberEncodingOffset(), next())
                 .int64(ClearingFillEncoder.timelineEncodingOffset(), next())
@@ -238,7 +242,7 @@ final class Encoder {
     }
 
     /** Every output begins with the record's number and time. */
-    private Draft begin(Channel channel, long head, long number) {
+    private Draft begin(int channel, long head, long number) {
         return draft.begin(channel, key(head), number, headers[Transcript.kind(head)])
                 .int64(0, sequence)
                 .int64(Long.BYTES, timeNanos);

@@ -36,7 +36,7 @@ final class Outlet<E> {
     }
 
     Outlet(Channel channel, Transcript transcript, State state, Wrap<E> wrap, int fullLength) {
-        this.channel = channel.ordinal();
+        this.channel = Publisher.code(channel);
         this.transcript = transcript;
         this.venue = state.venue;
         this.fullLength = fullLength;

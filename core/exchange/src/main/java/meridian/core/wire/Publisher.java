@@ -1,5 +1,6 @@
 package meridian.core.wire;
 
+import java.util.List;
 import meridian.core.ChainListener;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
@@ -27,6 +28,11 @@ public final class Publisher {
         this.encoder = new Encoder(known, draft);
         this.chain = chain;
         this.handler = handler;
+    }
+
+    /** The channel as the chain has it. */
+    static int code(Channel channel) {
+        return List.of(CHANNELS).indexOf(channel);
     }
 
     public long chain() {

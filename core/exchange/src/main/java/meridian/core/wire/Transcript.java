@@ -53,12 +53,16 @@ public final class Transcript {
     private int end;
     private long encodedBytes;
 
-    /** Empties this one into another, which has been published. */
+    /**
+     * Empties this one into another, which has been published. A copy is quicker than an exchange of arrays: this one stays in the
+     * deciding processor's cache, and a copy in bulk need not wait for each line that the other processor has read.
+     */
     public void moveTo(Transcript empty) {
-        byte[] spare = empty.bytes;
-        empty.bytes = bytes;
+        if (empty.bytes.length < whole) {
+            empty.bytes = new byte[bytes.length];
+        }
+        System.arraycopy(bytes, 0, empty.bytes, 0, whole);
         empty.whole = whole;
-        bytes = spare;
         whole = 0;
         end = 0;
     }
