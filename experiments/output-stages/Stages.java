@@ -125,12 +125,18 @@ public final class Stages {
     private static void listen(LiveNode node, DeliveryStatus status, String name, NodeRole role, int audience, MessageHandler handler) {
         Network network = node.newNetwork();
         long[] count = {0};
+        long[] newest = new long[1 << 18];
         ReplicaPair pair = new ReplicaPair(node, network, role, audience, status, new ReplicaPair.Listener() {
             public void onStart(long sequence) {}
 
             public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
-                handler.onMessage(key, number, message, offset, length);
-                count[0]++;
+                if (role != NodeRole.DROPCOPY || number > newest[key]) { // Reports may come twice.
+                    handler.onMessage(key, number, message, offset, length);
+                    count[0]++;
+                    if (role == NodeRole.DROPCOPY) {
+                        newest[key] = number;
+                    }
+                }
             }
         });
         node.run(":" + name, network, nowNanos -> {

@@ -1,6 +1,7 @@
 package meridian.delivery;
 
 import meridian.platform.Miniature;
+import meridian.platform.memory.WordSum;
 import org.agrona.DirectBuffer;
 
 /** Digests of the newest messages that were passed on, against which their second copies are held. */
@@ -51,10 +52,6 @@ final class FirstCopies {
     }
 
     static long digest(DirectBuffer bytes, int from, int to) {
-        long digest = bytes.getLong(to - Long.BYTES);
-        for (int word = from; word < to - Long.BYTES; word += Long.BYTES) {
-            digest = Long.rotateLeft(digest * 0x9E3779B97F4A7C15L, 29) ^ bytes.getLong(word);
-        }
-        return digest;
+        return WordSum.of(0, bytes, from, to - from);
     }
 }

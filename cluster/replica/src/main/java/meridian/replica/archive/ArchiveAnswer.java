@@ -1,6 +1,7 @@
 package meridian.replica.archive;
 
 import java.nio.ByteOrder;
+import meridian.platform.memory.WordSum;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkMessages;
 import meridian.protocol.Envelope;
@@ -108,7 +109,7 @@ final class ArchiveAnswer {
     }
 
     private static long headerSum(byte kind, long number, ArchiveQuestion question) {
-        long asked = MessageSum.mix(MessageSum.mix(1, question.stream()), question.fromNumber());
-        return MessageSum.mix(MessageSum.mix(asked, kind), number);
+        long asked = WordSum.mix(WordSum.mix(1, question.stream()), question.fromNumber());
+        return WordSum.mix(WordSum.mix(asked, kind), number);
     }
 }

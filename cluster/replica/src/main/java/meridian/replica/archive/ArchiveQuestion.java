@@ -1,5 +1,6 @@
 package meridian.replica.archive;
 
+import meridian.platform.memory.WordSum;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkMessages;
 import meridian.protocol.links.ArchiveReadDecoder;
@@ -31,7 +32,7 @@ record ArchiveQuestion(long stream, long fromNumber, int limit, long producedBy)
     }
 
     private long checksum() {
-        long from = MessageSum.mix(MessageSum.mix(1, stream), fromNumber);
-        return MessageSum.mix(MessageSum.mix(from, producedBy), limit);
+        long from = WordSum.mix(WordSum.mix(1, stream), fromNumber);
+        return WordSum.mix(WordSum.mix(from, producedBy), limit);
     }
 }

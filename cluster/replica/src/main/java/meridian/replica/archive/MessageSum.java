@@ -1,5 +1,6 @@
 package meridian.replica.archive;
 
+import meridian.platform.memory.WordSum;
 import org.agrona.DirectBuffer;
 
 /**
@@ -11,11 +12,7 @@ final class MessageSum {
 
     /** A message has at least eight bytes. */
     static long of(long stream, long number, DirectBuffer message, int offset, int length) {
-        long sum = begin(stream, number, length);
-        for (int word = 0; word < length - Long.BYTES; word += Long.BYTES) {
-            sum = mix(sum, message.getLong(offset + word, PageEncoder.ORDER));
-        }
-        return mix(sum, lastWord(message, offset, length));
+        return WordSum.of(begin(stream, number, length), message, offset, length);
     }
 
     /** Filled up with zeros. */
@@ -26,11 +23,6 @@ final class MessageSum {
 
     /** Each word of the message is then mixed in. */
     static long begin(long stream, long number, int length) {
-        return mix(mix(length, stream), number);
-    }
-
-    /** One-to-one in each argument, so that a difference in one word cannot vanish. */
-    static long mix(long sum, long word) {
-        return Long.rotateLeft((sum ^ word) * 0x9E3779B97F4A7C15L, 29);
+        return WordSum.mix(WordSum.mix(length, stream), number);
     }
 }

@@ -5,6 +5,7 @@ import static meridian.replica.archive.PageEncoder.ORDER;
 import java.io.IOException;
 import java.util.Arrays;
 import meridian.platform.Miniature;
+import meridian.platform.memory.WordSum;
 import org.agrona.DirectBuffer;
 
 /** Output in the order it was made. Adding only appends; grouping by stream is left to whoever writes it out. */
@@ -42,11 +43,11 @@ final class OutputBatch implements ChunkWriter.Contents {
         for (int word = 0; word < length - Long.BYTES; word += Long.BYTES) {
             long value = message.getLong(offset + word, ORDER);
             slab[at++] = value;
-            messageSum = MessageSum.mix(messageSum, value);
+            messageSum = WordSum.mix(messageSum, value);
         }
         long last = MessageSum.lastWord(message, offset, length);
         slab[at++] = last;
-        sum += MessageSum.mix(messageSum, last);
+        sum += WordSum.mix(messageSum, last);
         end += at - end % SLAB_WORDS;
     }
 

@@ -1,6 +1,6 @@
 package meridian.replica.archive;
 
-import static meridian.replica.archive.MessageSum.mix;
+import static meridian.platform.memory.WordSum.mix;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -2,6 +2,7 @@ package meridian.replica.output;
 
 import meridian.core.DamagedStateException;
 import meridian.platform.Miniature;
+import meridian.platform.memory.WordSum;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -42,22 +43,14 @@ final class Entries {
         return BitUtil.align(MESSAGE + plausible(messageLength), Long.BYTES);
     }
 
-    /** All but the links. It sums each word as it copies it, which is cheaper than two passes ({@code journal/164}). */
+    /** All but the links. */
     static void write(
             UnsafeBuffer entries, int at, int stream, long number, DirectBuffer message, int offset, int length) {
         long lengthAndStream = length | (long) stream << Integer.SIZE;
         entries.putLong(at + LENGTH, lengthAndStream);
         entries.putLong(at + NUMBER, number);
-        long sum = mix(mix(0, lengthAndStream), number);
-        int lastWord = length - Long.BYTES;
-        for (int word = 0; word < lastWord; word += Long.BYTES) {
-            long value = message.getLong(offset + word);
-            entries.putLong(at + MESSAGE + word, value);
-            sum = mix(sum, value);
-        }
-        long last = message.getLong(offset + lastWord);
-        entries.putLong(at + MESSAGE + lastWord, last);
-        entries.putLong(at + CHECKSUM, mix(sum, last));
+        long sum = WordSum.copy(seed(lengthAndStream, number), message, offset, length, entries, at + MESSAGE);
+        entries.putLong(at + CHECKSUM, sum);
     }
 
     static void deliver(DirectBuffer entries, int at, OutputHandler handler) {
@@ -70,25 +63,16 @@ final class Entries {
     /** The witnesses vouch for what the core produced; this vouches for what has happened to the bytes since. */
     static void verify(DirectBuffer entries, int at) {
         int length = plausible(entries.getInt(at + LENGTH));
-        long sum = checksum(entries.getLong(at + LENGTH), entries.getLong(at + NUMBER), entries, at + MESSAGE, length);
-        if (entries.getLong(at + CHECKSUM) != mix(sum, entries.getLong(at + TO_PREVIOUS))) {
+        long sum = WordSum.of(
+                seed(entries.getLong(at + LENGTH), entries.getLong(at + NUMBER)), entries, at + MESSAGE, length);
+        if (entries.getLong(at + CHECKSUM) != WordSum.mix(sum, entries.getLong(at + TO_PREVIOUS))) {
             throw new DamagedStateException("retained output fails its checksum");
         }
     }
 
-    /** As {@link #write} makes it. The links are mixed in when they are known. */
-    private static long checksum(long lengthAndStream, long number, DirectBuffer message, int offset, int length) {
-        long sum = mix(mix(0, lengthAndStream), number);
-        int lastWord = length - Long.BYTES;
-        for (int word = 0; word < lastWord; word += Long.BYTES) {
-            sum = mix(sum, message.getLong(offset + word));
-        }
-        return mix(sum, message.getLong(offset + lastWord));
-    }
-
-    /** One-to-one in each argument, so that a difference in one word cannot vanish. */
-    static long mix(long sum, long word) {
-        return Long.rotateLeft((sum ^ word) * 0x9E3779B97F4A7C15L, 29);
+    /** The links are mixed in last, when they are known. */
+    private static long seed(long lengthAndStream, long number) {
+        return WordSum.mix(WordSum.mix(0, lengthAndStream), number);
     }
 
     private static int plausible(int messageLength) {

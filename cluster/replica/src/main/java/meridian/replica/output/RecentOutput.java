@@ -12,6 +12,7 @@ import static meridian.replica.output.Entries.TO_PREVIOUS;
 import java.util.Arrays;
 import meridian.core.DamagedStateException;
 import meridian.platform.Miniature;
+import meridian.platform.memory.WordSum;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import org.agrona.BitUtil;
@@ -31,7 +32,7 @@ public final class RecentOutput {
     private static final int MILESTONE = Miniature.size(256, 8);
 
     /** Few enough that their places in the index are still in the cache when they are linked. */
-    private static final int LINKED_TOGETHER_BYTES = 32 << 10;
+    private static final int LINKED_TOGETHER_BYTES = 16 << 10;
 
     private static final int SMALL_ENTRY_BYTES = 64;
 
@@ -121,7 +122,7 @@ public final class RecentOutput {
             int place = 2 * Entries.keyOf(stream);
             long links = distanceTo(positions[place]) | (long) distanceTo(positions[place + 1]) << Integer.SIZE;
             entries.putLong(at + TO_PREVIOUS, links);
-            entries.putLong(at + CHECKSUM, Entries.mix(entries.getLong(at + CHECKSUM), links));
+            entries.putLong(at + CHECKSUM, WordSum.mix(entries.getLong(at + CHECKSUM), links));
             positions[place] = linked;
             if (entries.getLong(at + NUMBER) % MILESTONE == 0) {
                 positions[place + 1] = linked;
@@ -131,9 +132,15 @@ public final class RecentOutput {
         }
     }
 
-    /** Each place in the index is a wait for memory, and in a loop this short the waits overlap. */
+    /**
+     * Each line that another thread wrote is a wait for memory, and so is each place in the index. In loops this short the waits
+     * overlap. The lines come first, since each entry says where the next begins.
+     */
     private void fetchPlaces(long before) {
         long sum = 0;
+        for (long position = linked; position < before; position += BitUtil.CACHE_LINE_LENGTH) {
+            sum += entries.getByte(ring.index(position));
+        }
         for (long position = linked; position < before; ) {
             int at = ring.index(position);
             int stream = entries.getInt(at + STREAM);

@@ -2,7 +2,7 @@ package meridian.frontend.common;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32C;
+import meridian.platform.memory.WordSum;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -18,7 +18,9 @@ public final class MessageRun {
     /** All the clients that are sent a message in one cycle share one check of it. */
     private static final long CHECK_HOLDS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final CRC32C crc = new CRC32C();
+    /** A message is summed here. In its run, reading it back would wait for memory that writing it need not wait for. */
+    private static final ThreadLocal<ExpandableArrayBuffer> DRAFT = ThreadLocal.withInitial(ExpandableArrayBuffer::new);
+
     private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer(0);
 
     /** Where each message starts, and then where the last ends. */
@@ -27,6 +29,7 @@ public final class MessageRun {
     private int[] checksums = new int[2];
     private long first;
     private int count;
+    private int length;
     private int checkedFrom;
     private int checkedEnd;
     private long checkedAtNanos;
@@ -39,7 +42,7 @@ public final class MessageRun {
     }
 
     /** The number must follow the last, if there is one. */
-    void append(long number, DirectBuffer message, int offset, int length, Encoding encoding) {
+    void append(long number, DirectBuffer message, int offset, int messageLength, Encoding encoding) {
         if (count == 0) {
             first = number;
         } else if (number != end()) {
@@ -49,9 +52,12 @@ public final class MessageRun {
             offsets = Arrays.copyOf(offsets, 2 * offsets.length);
             checksums = Arrays.copyOf(checksums, offsets.length);
         }
-        offsets[count + 1] = offsets[count] + encoding.write(message, offset, length, bytes, offsets[count]);
-        checksums[count] = checksum(count);
-        count++;
+        ExpandableArrayBuffer draft = DRAFT.get();
+        int draftLength = encoding.write(message, offset, messageLength, draft, 0);
+        checksums[count] = checksum(number, draft, 0, draftLength);
+        bytes.putBytes(length, draft, 0, draftLength);
+        length += draftLength;
+        offsets[++count] = length;
     }
 
     /** Checks this message, which it must hold, and those after it. If one is damaged, the run is emptied. */
@@ -73,13 +79,14 @@ public final class MessageRun {
     private boolean isSound(int index) {
         int start = offsets[index];
         int end = offsets[index + 1];
-        return start >= 0 && start <= end && end <= bytes.capacity() && checksums[index] == checksum(index);
+        return start >= 0
+                && end - (long) start >= Long.BYTES
+                && end <= bytes.capacity()
+                && checksums[index] == checksum(first + index, bytes, start, end - start);
     }
 
-    private int checksum(int index) {
-        crc.reset();
-        crc.update(bytes.byteArray(), offsets[index], offsets[index + 1] - offsets[index]);
-        return (int) crc.getValue() ^ Long.hashCode(first + index);
+    private static int checksum(long number, DirectBuffer message, int offset, int length) {
+        return Long.hashCode(WordSum.of(WordSum.mix(length, number), message, offset, length));
     }
 
     MessageRun in(Encoding other, int prefixBytes) {
@@ -101,6 +108,7 @@ public final class MessageRun {
 
     MessageRun clear() {
         count = 0;
+        length = 0;
         checkedFrom = checkedEnd = 0;
         return this;
     }
@@ -110,7 +118,7 @@ public final class MessageRun {
     }
 
     int length() {
-        return offsets[count];
+        return length;
     }
 
     /** The number after its last. */

@@ -104,6 +104,10 @@ public final class FixWriter {
     public FixWriter decimal(int tag, long units, int decimals) {
         open(tag);
         long magnitude = magnitude(units);
+        if (decimals > 0 && decimals < Long.BYTES) {
+            shortDecimal(magnitude, decimals);
+            return close();
+        }
         long one = decimals < POWERS_OF_TEN.length ? POWERS_OF_TEN[decimals] : 0;
         long whole = one == 0 ? 0 : magnitude / one;
         digits(whole, 1);
@@ -153,7 +157,7 @@ public final class FixWriter {
 
     private void open(int tag) {
         if (tag < OPENINGS.length) {
-            buffer.putInt(end, OPENINGS[tag], ByteOrder.LITTLE_ENDIAN);
+            Fix.WORDS.set(bytes, end, (long) OPENINGS[tag]);
             end += tag < 10 ? 2 : tag < 100 ? 3 : 4;
         } else {
             digits(tag, 1);
@@ -187,16 +191,39 @@ public final class FixWriter {
         }
     }
 
-    /** Splits the number into fours, pairs and digits within one word. A loop over the digits would be mispredicted for most numbers. */
     private void upToEightDigits(long value, int atLeast) {
-        long fours = (value / 10_000) | ((value % 10_000) << 32);
-        long hundreds = ((fours * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
-        long pairs = hundreds | ((fours - 100 * hundreds) << 16);
-        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
-        long digits = tens | ((pairs - 10 * tens) << 8);
+        long digits = eightDigits(value);
         int unwanted = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - atLeast);
         Fix.WORDS.set(bytes, end, (digits | EIGHT_ZEROS) >>> (Byte.SIZE * unwanted));
         end += Long.BYTES - unwanted;
+    }
+
+    /** The point falls among the last eight digits, so they are worked out once and written on both sides of it. */
+    private void shortDecimal(long magnitude, int decimals) {
+        long leading = magnitude / NINE_DIGITS;
+        long digits = eightDigits(magnitude - leading * NINE_DIGITS);
+        int beforePoint = Long.BYTES - decimals;
+        int unwanted = 0;
+        if (leading == 0) {
+            unwanted = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, beforePoint - 1);
+        } else {
+            digits(leading, 1);
+        }
+        int point = end + beforePoint - unwanted;
+        Fix.WORDS.set(bytes, end, (digits | EIGHT_ZEROS) >>> (Byte.SIZE * unwanted));
+        bytes[point] = '.';
+        Fix.WORDS.set(bytes, point + 1, (digits | EIGHT_ZEROS) >>> (Byte.SIZE * beforePoint));
+        end = point + 1 + decimals;
+    }
+
+    /** Splits the number into fours, pairs and digits within one word. A loop over the digits would be mispredicted for most numbers. */
+    private static long eightDigits(long value) {
+        long upper = value * 109_951_163 >>> 40; // A division by 10,000.
+        long fours = upper | ((value - 10_000 * upper) << 32);
+        long hundreds = ((fours * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+        long pairs = hundreds | ((fours - 100 * hundreds) << 16);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        return tens | ((pairs - 10 * tens) << 8);
     }
 
     private static final class Second {
