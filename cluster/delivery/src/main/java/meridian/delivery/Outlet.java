@@ -22,8 +22,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class Outlet {
     private static final int LARGE_BATCH_BYTES = Miniature.size(256 << 10, 256);
 
-    /** A front end that is this far behind loses its link, so the replica never waits and its memory is bounded. */
-    private static final int MAX_QUEUED_BYTES = Miniature.size(32 << 20, 256 << 10);
+    /** A front end that is further behind may lose its link, so the replica never waits and its memory is bounded. */
+    private static final int ASSURED_QUEUED_BYTES = Miniature.size(32 << 20, 256 << 10);
+
+    /** For all of a role's links together. In a crash the assured room lasts for only a quarter of a second. */
+    private static final int SHARED_QUEUED_BYTES = Miniature.size(128 << 20, 256 << 10);
 
     private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
     private static final int QUESTIONS_PER_CYCLE = 64;
@@ -118,7 +121,7 @@ final class Outlet {
             sendBatch(outlets.certified());
         }
         link.flush();
-        if (link.queuedBytes() > MAX_QUEUED_BYTES) {
+        if (link.queuedBytes() > ASSURED_QUEUED_BYTES && outlets.queuedBytes() > SHARED_QUEUED_BYTES) {
             close();
         }
         return work;

@@ -198,6 +198,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         return certified.getAsLong();
     }
 
+    long queuedBytes() {
+        return all.stream().mapToLong(outlet -> outlet.link().queuedBytes()).sum();
+    }
+
     Timeline timelineOf(long sequence) {
         return timelines.apply(sequence);
     }

@@ -12,12 +12,17 @@ final class OutputFlow {
     /** The roles and the archive do not say when they have made room. */
     private static final long HELD_BACK_NAP_NANOS = 500_000;
 
+    private static final long LONGEST_CYCLE_NANOS = 25_000_000;
+
     private final Publishing publishing;
     private final Standing standing;
     private final CoreOutput output;
     private final RoleLine[] lines;
     private final Runnable wakeCore;
     private boolean heldBack;
+    private long polledNanos;
+    /** It leaves out this thread's own pauses. Those stop the roles too, and on a shared host they stop both replicas of a role. */
+    private long awakeNanos;
 
     OutputFlow(Publishing publishing, CoreOutput output, List<RoleLine> lines, Runnable wakeCore) {
         this.publishing = publishing;
@@ -30,7 +35,9 @@ final class OutputFlow {
     /** @param waitsForWitnesses whether to pause while half of a ring is uncertified, rather than overfill it */
     void poll(long nowNanos, boolean waitsForWitnesses) {
         boolean archiveHasRoom = output.advanceArchive(standing.applied(), standing.certified());
-        heldBack = !rolesHaveRoom(nowNanos) || !archiveHasRoom || (waitsForWitnesses && isHalfFullOfUncertified());
+        awakeNanos += Math.min(Math.abs(nowNanos - polledNanos), LONGEST_CYCLE_NANOS);
+        polledNanos = nowNanos;
+        heldBack = !rolesHaveRoom() || !archiveHasRoom || (waitsForWitnesses && isHalfFullOfUncertified());
         if (!heldBack && publishing.hasMore()) {
             if (publishing.publish()) {
                 wakeCore.run();
@@ -41,10 +48,10 @@ final class OutputFlow {
         }
     }
 
-    private boolean rolesHaveRoom(long nowNanos) {
+    private boolean rolesHaveRoom() {
         boolean room = true;
         for (RoleLine line : lines) {
-            room &= !line.holdsCoreBack(nowNanos);
+            room &= !line.holdsCoreBack(awakeNanos);
         }
         return room;
     }

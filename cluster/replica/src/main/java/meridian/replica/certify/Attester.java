@@ -8,7 +8,9 @@ public final class Attester {
     /** Every witness attests each multiple of this, so that even under load their words can be compared. */
     private static final int CHECKPOINT = Miniature.size(4096, 16);
 
-    private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long OUTSIDER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Longer than the leader's ticks are apart, so it repeats itself only when the stream has stopped. */
+    private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     @FunctionalInterface
     public interface Audience {
@@ -31,7 +33,7 @@ public final class Attester {
 
     /**
      * Orders wait for a witness, so it speaks whenever it has news. It also repeats itself, for relays and replicas that
-     * have just started. A matching replica outside the set only does that, which readies it for being named.
+     * have just started. A matching replica outside the set speaks less often, which readies it for being named.
      */
     public void poll(long nowNanos, boolean witness) {
         long newest = chains.newest();
@@ -41,7 +43,10 @@ public final class Attester {
         }
         boolean mayTell = checkpoint > attested || nowNanos - attestedAtNanos >= intervalNanos;
         holdsNews = witness && newest != attested && !mayTell;
-        if ((witness && newest != attested && mayTell) || attested == 0 || nowNanos - attestedAtNanos >= REPEAT_NANOS) {
+        long patienceNanos = newest == attested ? REPEAT_NANOS : OUTSIDER_NANOS;
+        if ((witness && newest != attested && mayTell)
+                || attested == 0
+                || nowNanos - attestedAtNanos >= patienceNanos) {
             attest(newest);
             attested = newest;
             attestedAtNanos = nowNanos;

@@ -37,6 +37,7 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     private long certified;
     private long outputAtNanos;
     private long activeAtNanos;
+    private long newsAtNanos;
     private long caughtUpAtNanos;
     private boolean current = true;
     private long venueNanos;
@@ -53,6 +54,7 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         certified = afterSequence;
         outputAtNanos = nowNanos - BUSY_NANOS;
         activeAtNanos = nowNanos;
+        newsAtNanos = nowNanos;
         caughtUpAtNanos = nowNanos;
         venueNanos = standing.appliedNanos();
     }
@@ -80,9 +82,10 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         followVenueTime();
         work += archive == null ? 0 : archive.poll(nowNanos);
         work += role.poll(nowNanos);
-        if (news || work > 0) {
+        if (work > 0 || recent.releasedBytes() != releasedBytes || (news && !isLoneNews(nowNanos))) {
             activeAtNanos = nowNanos;
         }
+        newsAtNanos = news ? nowNanos : newsAtNanos;
         return work;
     }
 
@@ -118,8 +121,15 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         if (!onOrderPath && nowNanos - outputAtNanos < BUSY_NANOS) {
             return Pace.BATCHING;
         }
-        boolean quiet = standing.certified() == certified && nowNanos - activeAtNanos >= Pace.ATTENTIVE.napNanos;
+        boolean nothingNew = standing.certified() == certified
+                || (isLoneNews(nowNanos) && !line.ring().hasUntaken());
+        boolean quiet = nothingNew && nowNanos - activeAtNanos >= Pace.ATTENTIVE.napNanos;
         return quiet ? Pace.ASLEEP : Pace.ATTENTIVE;
+    }
+
+    /** A tick on an idle venue is no sign that more will follow, and is passed on in the cycle that hears it. */
+    private boolean isLoneNews(long nowNanos) {
+        return nowNanos - newsAtNanos >= 2 * Pace.ATTENTIVE.napNanos;
     }
 
     long idleNanos() {

@@ -103,6 +103,10 @@ final class Connections {
         return idle.size() + claiming.size();
     }
 
+    boolean isEmpty() {
+        return all.isEmpty();
+    }
+
     boolean anyDue() {
         return !due.isEmpty();
     }

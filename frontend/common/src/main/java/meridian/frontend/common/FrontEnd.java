@@ -27,6 +27,8 @@ public abstract class FrontEnd implements Duty {
 
     private static final long BUSY_WAIT_NANOS = MICROSECONDS.toNanos(500);
     private static final long IDLE_WAIT_NANOS = MILLISECONDS.toNanos(10);
+    /** With no client, only the links to the replicas have timers. */
+    private static final long UNUSED_WAIT_NANOS = MILLISECONDS.toNanos(25);
 
     /** A turn is sized for a cycle this long. */
     private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
@@ -135,7 +137,10 @@ public abstract class FrontEnd implements Duty {
 
     @Override
     public final long idleNanos() {
-        return hasWorkLeft() || connections.anyDue() || logins.anyWaiting() ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS;
+        if (hasWorkLeft() || connections.anyDue() || logins.anyWaiting()) {
+            return BUSY_WAIT_NANOS;
+        }
+        return connections.isEmpty() ? UNUSED_WAIT_NANOS : IDLE_WAIT_NANOS;
     }
 
     @Override
