@@ -18,15 +18,18 @@ The wait is 250 ms. A role that is later than that is still closed, and its clie
 
 A replica that is no witness and serves one role, as in the spread layout, has nothing else to do. It waits for 2 s, after which the role counts as stuck and could keep no promise of time anyway.
 
+Time in which the replica's own thread did not run is no longer held against a role. A collection or a paused host stops both threads, and a host stops all the replicas on it at once, which was the likeliest way for this to happen twice.
+
 ## Why a witness cannot do the same
 
 Output keeps coming while a role takes none. So the core must wait, or keep ever more, or drop some. Memory only moves the limit, which `recent_output_mb` already does. If the role is late in two witnesses, which is this bug's case,
 their waiting stops certification, and every order waits for a subscriber's feed. If it is late in one, closing it disturbs no client. A longer wait for only one of the two would need them to agree on which, within the same 250 ms, on machines that are too busy to run a thread.
-Closing costs the role's clients a reconnection, and loses nothing.
+They could do without agreeing: give each witness a different grace, and let one go on waiting for as long as a majority is ahead of it. We did not build that. The waiting witness would fall up to 2 s behind, so a fault in another would then stop orders until it had caught up.
+Closing costs the role's clients a reconnection, and loses nothing. At 600,000 requests a second of a crash, the default ring holds about half a second before the 250 ms begin.
 
 ## Test
 
-`GraceForRoleTest.aRoleThatIsAFifthOfASecondLateLosesNothing`. `RoleHostTest.aCoreThatServesOneRoleAloneWaitsForItUntilItCountsAsStuck`, which failed first. `aRoleThatIsASecondLateLosesNothing` is expected to fail.
+`GraceForRoleTest.aRoleThatIsAFifthOfASecondLateLosesNothing`. `RoleHostTest.aCoreThatServesOneRoleAloneWaitsForItUntilItCountsAsStuck`, which failed first, as did `OutputFlowTest`. `aRoleThatIsASecondLateLosesNothing` is expected to fail.
 
 ## Cost
 

@@ -16,6 +16,8 @@ Not known, and the record was not kept. The likeliest is that every process stal
 ## Fix
 
 None. If that is the cause, it takes more witnesses and a third link for each desk.
+A third link alone would not help in the compact layout, where the two stalled gateway replicas are also two of the three witnesses, so that nothing is certified for the third to send.
+It would also add half to the cost of delivering responses, which is about 1 µs a request ([332](../332-what-each-stage-of-output-costs.md)).
 
 ## Test
 
