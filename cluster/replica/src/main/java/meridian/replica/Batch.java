@@ -1,5 +1,7 @@
 package meridian.replica;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import meridian.core.wire.Transcript;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
@@ -14,10 +16,6 @@ import org.agrona.collections.LongArrayList;
  * which may be well ahead by then. A batch may have no record, and only bring a summary.
  */
 final class Batch {
-    private static final Channel[] CHANNELS = Channel.values();
-    private static final int WARNING_LENGTH = 4;
-    private static final int WARNING = 8;
-
     final Transcript transcript = new Transcript();
 
     long transcribedBytes;
@@ -33,7 +31,10 @@ final class Batch {
     /** The digest and the timeline of each record, where the archive may want to end a chunk at any of them. */
     private final LongArrayList stamps = new LongArrayList();
 
+    /** Each has its length before it. */
     private final ExpandableArrayBuffer warnings = new ExpandableArrayBuffer();
+
+    private final Queue<Channel> warnedChannels = new ArrayDeque<>();
     private int warningsEnd;
     private int nextWarning;
 
@@ -48,24 +49,25 @@ final class Batch {
     }
 
     void addWarning(Channel channel, DirectBuffer message, int offset, int length) {
-        warnings.putInt(warningsEnd, channel.ordinal());
-        warnings.putInt(warningsEnd + WARNING_LENGTH, length);
-        warnings.putBytes(warningsEnd + WARNING, message, offset, length);
-        warningsEnd += WARNING + length;
+        warnedChannels.add(channel);
+        warnings.putInt(warningsEnd, length);
+        warnings.putBytes(warningsEnd + Integer.BYTES, message, offset, length);
+        warningsEnd += Integer.BYTES + length;
     }
 
     /** Hands over those that go before this record's output. */
     void takeWarnings(long sequence, OutputHandler handler) {
-        while (nextWarning < warningsEnd && Envelope.sequence(warnings, nextWarning + WARNING) <= sequence) {
-            int length = warnings.getInt(nextWarning + WARNING_LENGTH);
-            Channel channel = CHANNELS[warnings.getInt(nextWarning)];
-            handler.onOutput(channel, Channel.ACCESS_KEY, 0, warnings, nextWarning + WARNING, length);
-            nextWarning += WARNING + length;
+        while (nextWarning < warningsEnd && Envelope.sequence(warnings, nextWarning + Integer.BYTES) <= sequence) {
+            int length = warnings.getInt(nextWarning);
+            handler.onOutput(
+                    warnedChannels.remove(), Channel.ACCESS_KEY, 0, warnings, nextWarning + Integer.BYTES, length);
+            nextWarning += Integer.BYTES + length;
         }
     }
 
     void clear() {
         stamps.clear();
+        warnedChannels.clear();
         markers.clear();
         warningsEnd = 0;
         nextWarning = 0;

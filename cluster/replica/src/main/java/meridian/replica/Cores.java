@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import meridian.core.DamagedStateException;
 import meridian.core.UnknownVersionException;
@@ -93,17 +94,15 @@ final class Cores {
                         unknown.getMessage() + "; looking for a snapshot from after a rollback");
         giveUpCore(
                 ReplicaState.LOADING,
-                stopped -> parts.loader
-                        .loadAfter(stopped.applied(), parts.output)
-                        .whenComplete((later, failure) -> parts.mailbox.execute(() -> {
-                            if (failure == null && later.isPresent()) {
-                                followFrom(later.get());
-                            } else if (failure == null && mayLookAgain) {
-                                wantsCore = true;
-                            } else {
-                                haltUnlessASnapshotterIsSilent(unknown.getMessage());
-                            }
-                        })));
+                stopped -> whenDone(parts.loader.loadAfter(stopped.applied(), parts.output), (later, failure) -> {
+                    if (failure == null && later.isPresent()) {
+                        followFrom(later.get());
+                    } else if (failure == null && mayLookAgain) {
+                        wantsCore = true;
+                    } else {
+                        haltUnlessASnapshotterIsSilent(unknown.getMessage());
+                    }
+                }));
     }
 
     private void haltUnlessASnapshotterIsSilent(String unknownRules) {
@@ -124,13 +123,13 @@ final class Cores {
                 ? parts.loader.load(
                         parts.output, oldestRecord, parts.fencing.disputedAt().orElse(Long.MAX_VALUE))
                 : parts.snapshotting.load(parts.loader, parts.output, oldestRecord);
-        loading.whenComplete((state, failure) -> parts.mailbox.execute(() -> {
+        whenDone(loading, (state, failure) -> {
             if (failure == null) {
                 followFrom(state);
             } else {
                 haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
             }
-        }));
+        });
     }
 
     private void followFrom(SavedState state) {
@@ -177,22 +176,26 @@ final class Cores {
         life = null;
         parts.storage.forget();
         parts.status.enter(state);
-        parts.coreThread
-                .stop()
-                .thenRun(() -> parts.mailbox.execute(() -> {
-                    givenUp.publishing().finishUnheard();
-                    parts.saving.abandon();
-                    if (parts.snapshotting != null) {
-                        parts.snapshotting.abandon();
-                    }
-                    parts.memory.onGivenUp(givenUp.core());
-                    NodeView announced = givenUp.summary().announced();
-                    if (parts.poison.onCoreGivenUp(
-                            givenUp.applied(), announced != null && announced.incarnation() == node.incarnation())) {
-                        wantsCore = true; // This one will stop before the record.
-                    } else {
-                        whenStopped.accept(givenUp);
-                    }
-                }));
+        whenDone(parts.coreThread.stop(), (stopped, never) -> {
+            givenUp.publishing().finishUnheard();
+            parts.saving.abandon();
+            if (parts.snapshotting != null) {
+                parts.snapshotting.abandon();
+            }
+            parts.memory.onGivenUp(givenUp.core());
+            NodeView announced = givenUp.summary().announced();
+            if (parts.poison.onCoreGivenUp(
+                    givenUp.applied(), announced != null && announced.incarnation() == node.incarnation())) {
+                wantsCore = true; // This one will stop before the record.
+            } else {
+                whenStopped.accept(givenUp);
+            }
+        });
+    }
+
+    /** Goes on on the replica's thread. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Posting a task cannot fail.
+    private <T> void whenDone(CompletableFuture<T> work, BiConsumer<T, Throwable> then) {
+        work.whenComplete((result, failure) -> parts.mailbox.execute(() -> then.accept(result, failure)));
     }
 }

@@ -82,7 +82,7 @@ final class OutputBatch implements ChunkWriter.Contents {
             int place = (int) (entries[i] & OFFSET_MASK);
             long[] slab = slabs[place >>> SLAB_BITS];
             int at = place & (SLAB_WORDS - 1);
-            long number = slab[at] & (1L << LENGTH_SHIFT) - 1;
+            long number = slab[at] & ((1L << LENGTH_SHIFT) - 1);
             chunk.add(entries[i] >>> OFFSET_BITS, number, slab, at + 1, (int) (slab[at] >>> LENGTH_SHIFT));
         }
         long total = sum;

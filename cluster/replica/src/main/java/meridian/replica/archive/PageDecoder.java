@@ -93,7 +93,7 @@ final class PageDecoder {
     private void takePair(DirectBuffer page) {
         int sizes = page.getByte(position++);
         first = take(page, sizes & 0xF);
-        second = take(page, sizes >>> 4 & 0xF);
+        second = take(page, (sizes >>> 4) & 0xF);
     }
 
     private long take(DirectBuffer page, int size) {
@@ -102,7 +102,7 @@ final class PageDecoder {
         int halfBits = bytes * Byte.SIZE / 2; // A shift by all 64 bits would do nothing.
         long folded = page.getLong(position, ORDER) & ~(-1L << halfBits << halfBits);
         position += bytes;
-        long difference = folded >>> 1 ^ -(folded & 1);
+        long difference = (folded >>> 1) ^ -(folded & 1);
         return upper ? difference << Integer.SIZE : difference;
     }
 }

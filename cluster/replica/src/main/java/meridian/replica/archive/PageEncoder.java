@@ -109,9 +109,9 @@ final class PageEncoder {
     private int putPair(int at, long first, long second) {
         int firstUpper = isInUpperHalf(first);
         int secondUpper = isInUpperHalf(second);
-        int firstBytes = put(at + 1, first >> firstUpper * Integer.SIZE);
-        int secondBytes = put(at + 1 + firstBytes, second >> secondUpper * Integer.SIZE);
-        out[at] = (byte) (firstBytes + firstUpper * UPPER_HALF | secondBytes + secondUpper * UPPER_HALF << 4);
+        int firstBytes = put(at + 1, first >> (firstUpper * Integer.SIZE));
+        int secondBytes = put(at + 1 + firstBytes, second >> (secondUpper * Integer.SIZE));
+        out[at] = (byte) ((firstBytes + firstUpper * UPPER_HALF) | ((secondBytes + secondUpper * UPPER_HALF) << 4));
         return at + 1 + firstBytes + secondBytes;
     }
 
@@ -122,7 +122,7 @@ final class PageEncoder {
     }
 
     private int put(int at, long difference) {
-        long folded = difference << 1 ^ difference >> (Long.SIZE - 1);
+        long folded = (difference << 1) ^ (difference >> (Long.SIZE - 1));
         WORD.set(out, at, folded);
         return Long.BYTES - (Long.numberOfLeadingZeros(folded) >>> 3);
     }

@@ -109,7 +109,8 @@ class PagePackingTest {
                 long value = random.nextBoolean() ? random.nextLong() : EDGES[random.nextInt(EDGES.length)];
                 message.putLong(random.nextInt(length) & -Integer.BYTES, value);
             }
-            long stream = StreamId.of(Channel.values()[random.nextInt(3)], random.nextInt(40) * 50_000_000);
+            long stream =
+                    StreamId.of(List.of(Channel.values()).get(random.nextInt(3)), random.nextInt(40) * 50_000_000);
             long number = numbers.merge(stream, random.nextInt(50) == 0 ? 1L << 33 : 1, Long::sum);
             batch.add(stream, number, message, 0, length);
             added.computeIfAbsent(stream, any -> new ArrayList<>())
