@@ -387,6 +387,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [K41, L17](bugs/K41-the-build-depended-on-wall-time.md) `BenchTest` held every build to two seconds of wall time, and skipped tests went unnoticed
 - [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
 - [K43](bugs/K43-a-starved-leader-blamed-its-link.md) A leader that was short of processor time handed over because "its link is slow"
+- [K50](bugs/K50-a-cold-handshake-failed-a-test.md) `ActionCopiesTest` failed once under load
 - [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session was shed first, however steady it was
 - [L6](bugs/L6-a-seed-keeps-its-schedule.md) Chaos changed every seed's schedule after two seeds had failed
 - [L8](bugs/L8-the-simulations-two-seconds.md) The simulation's two seconds excused rejections, floods and a replica's return

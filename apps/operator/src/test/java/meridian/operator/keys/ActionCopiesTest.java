@@ -55,6 +55,10 @@ class ActionCopiesTest {
         KeyMaker.makeMissing(cluster, List.of(AdminClient.operatorName()));
         frontEnd = start("orders-1");
         frontEnd.admin().action("drain", parameters -> Map.of("drains", drains.incrementAndGet()));
+        // A starved JVM's first TLS handshake can take longer than a port waits for any newcomer (K50).
+        AdminClient operator = new AdminClient(cluster.keys());
+        KeyedVenue.await(
+                "a first handshake", () -> operator.status(frontEnd.config()).isPresent());
     }
 
     @AfterEach
