@@ -28,4 +28,13 @@ Reading blocks, scrubbing and looks stay on the deciding thread. The last two re
 
 ## What it gained
 
-GAIN330
+[WholeReplica](../experiments/output-stages) played 1.5 million requests of the fall through a real relay and a witness with its three roles, at 150,000 a second. The machine was overloaded, so the two builds ran at the same time on the same processors.
+The figures are processor nanoseconds for a request, in three pairs of runs. The later build also had [331](331-packing-the-archive.md), which a witness does not use.
+
+| Thread | Before | After |
+|---|---|---|
+| Deciding | 2,760; 2,356; 2,943 | 2,677; 1,913; 2,156 |
+| The replica's, and the pool's | 536; 457; 551 | 722; 493; 600 |
+
+So the deciding thread gained 3, 19 and 27%, and all three together lost 3% and gained 14 and 21%. In three pairs that took turns, the deciding thread gained 24%, lost 15% and gained 20%. The noise is nearly as large as the gain.
+In a profile afterwards, all but 4% of the deciding thread was in reading ahead and deciding, so reading blocks on another thread could gain little, and would add a hand-off.

@@ -18,4 +18,4 @@ Before each case the test asks a node for its status until it answers. No assert
 
 ## Test
 
-The same class, with the same forty-five busy loops on its processor. RESULT
+The same class, with the same forty-five busy loops on its processor. All thirteen cases passed, in one run.

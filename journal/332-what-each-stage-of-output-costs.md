@@ -1,0 +1,1 @@
+# 332: What each stage of output costs
