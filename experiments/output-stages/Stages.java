@@ -1,5 +1,8 @@
 package meridian.delivery;
 
+import meridian.replica.lineage.Stamp;
+import meridian.replica.archive.OutputArchive;
+import meridian.replica.archive.ArchiveWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +40,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Plays a tape's output through two replicas' rings, role threads and links to the threads of front ends, over real sockets. It
  * prints the processor time of each kind of thread. Arguments: the tape, a scratch directory, and requests a second.
+ * With {@code archive} for the last, it plays the output into an archive instead, as quickly as that takes it.
  */
 public final class Stages {
     private static final int BATCH = 256;
@@ -56,6 +60,9 @@ public final class Stages {
 
     public static void main(String[] arguments) throws Exception {
         play(Path.of(arguments[0]));
+        if (arguments[2].equals("archive")) {
+            archive(Path.of(arguments[1]));
+        }
         long rate = Long.parseLong(arguments[2]);
         ClusterLayout layout = new ClusterLayout(Path.of(arguments[1])).nodes(NodeRole.ORDERS, 1);
         ROLES.values().forEach(role -> layout.nodes(role, 2));
@@ -89,6 +96,39 @@ public final class Stages {
             line.append(" rings ").append(publishers.get(0).nanos / records);
             processorNanos().forEach((name, nanos) -> line.append(", %s %d".formatted(name, (nanos - before.get(name)) / records / (name.endsWith("role") ? 2 : 1))));
             System.out.println(line + "; missing " + (made[0] + made[1] + made[2] - received.getAndSet(0)));
+        }
+        System.exit(0);
+    }
+
+    private static void archive(Path directory) {
+        LiveNode node = LiveNode.embedded(new ClusterLayout(directory).nodes(NodeRole.SNAPSHOTTER, 1).build(), "snapshotter-1");
+        OutputArchive archive = OutputArchive.start(node, () -> true);
+        ArchiveWriter writer = archive.writerAfter(first, new ArchiveWriter.LastRecord() {
+            public Stamp stampAt(long sequence) {
+                return new Stamp(sequence, 0, 0);
+            }
+
+            public long runningSeconds() {
+                return 0;
+            }
+        });
+        for (int lap = 0; lap < ROUNDS; lap++) {
+            long startNanos = System.nanoTime();
+            long through = first + lap * records;
+            for (int batch = 0, at = 0; batch < batchEnds.size(); batch++) {
+                for (; at < batchEnds.get(batch); at += 16 + outputs.getShort(at)) {
+                    outputs.putLong(at + 24, outputs.getLong(at + 24) + (lap == 0 ? 0 : records));
+                    writer.onOutput(CHANNELS[outputs.getShort(at + 2)], outputs.getInt(at + 4), outputs.getLong(at + 8), outputs, at + 16, outputs.getShort(at));
+                }
+                through = first + lap * records + Math.min(records, (batch + 1L) * BATCH);
+                for (writer.advance(through, through); !writer.hasRoom(); writer.advance(through, through)) {
+                    LockSupport.parkNanos(500_000);
+                }
+            }
+            for (writer.cut(through); archive.resumeAfter() != through; writer.advance(through, through)) {
+                LockSupport.parkNanos(500_000);
+            }
+            System.out.printf("%,d a second, until all was durable%n", records * 1_000_000_000 / (System.nanoTime() - startNanos));
         }
         System.exit(0);
     }
