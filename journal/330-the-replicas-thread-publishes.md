@@ -29,7 +29,7 @@ Reading blocks, scrubbing and looks stay on the deciding thread. The last two re
 ## What it gained
 
 [WholeReplica](../experiments/output-stages) played 1.5 million requests of the fall through a real relay and a witness with its three roles, at 150,000 a second. The machine was overloaded, so the two builds ran at the same time on the same processors.
-The figures are processor nanoseconds for a request, in three pairs of runs. The later build also had [331](331-packing-the-archive.md), which a witness does not use.
+The figures are processor nanoseconds for a request, in three pairs of runs.
 
 | Thread | Before | After |
 |---|---|---|

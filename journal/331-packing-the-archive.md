@@ -14,9 +14,10 @@ Their batches grew by copying arrays of up to 32 MB, and that garbage helped to 
 | LZ4 | 1,360 to 1,680 | 203 |
 | Each word as its difference from the last message of its kind, with batches outside the heap | 1,130 to 1,240 | 215 |
 | A difference may lie in the upper half of a word, and batches are arrays of words | 860 to 900 | 152 |
+| The same with pages of 8 KB in place of 12, beside LZ4 on a quieter machine | 630 to 690, against 1,430 to 1,480 | 154 |
 
 **Our first guess was wrong twice.** We expected 25 bytes a message and a third of the time. But most messages have four bytes of small fields in the middle, so every later field lies across two words, and a small change in it
-looks like a huge one. And a loop over an Agrona buffer checks its bounds and reloads its fields at each word, which a loop over an array does not. The last line mends both at once. The size is all due to the first; the time was not measured apart.
+looks like a huge one. And a loop over an Agrona buffer checks its bounds and reloads its fields at each word, which a loop over an array does not. The third line mends both at once. The size is all due to the first; the time was not measured apart.
 
 We did not try these:
 
@@ -24,7 +25,11 @@ We did not try these:
 - **Leaving the messages in the order in which they were made.** It would save the 30% that sorting and gathering take. But a trader's history would then take one read of the disk for each message.
 - **Archiving market data on only one snapshotter.** A resuming subscriber would then depend on one node.
 
-The packing is 200 lines of our own in place of a library. No library that we know uses the fact that all these messages have a fixed layout.
+The packing is 250 lines of our own in place of a library. No library that we know uses the fact that all these messages have a fixed layout.
+
+## What it costs
+
+Reading is slower. Finding one session in a chunk took 17 to 21 µs with LZ4, and at first 48 to 55 with packing. Smaller pages and a decoder that works on arrays brought it to 24 to 28. Verifying a chunk takes 15 to 22 ms, and took 12 or 13.
 
 ## Damage
 

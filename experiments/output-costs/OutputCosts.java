@@ -1,5 +1,6 @@
 package meridian.replica.archive;
 
+import meridian.replica.peer.OutputKind;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ public final class OutputCosts {
                     raw += batch.bytes();
                     cpu -= cpuNanos();
                     wall -= System.nanoTime();
-                    stored += writer.write(file, Stamp.EMPTY, batch);
+                    stored += writer.write(batch == batches[OutputKind.PRIVATE.ordinal()] ? file : file.resolveSibling("feeds"), Stamp.EMPTY, batch);
                     cpu += cpuNanos();
                     wall += System.nanoTime();
                 }
@@ -76,7 +77,21 @@ public final class OutputCosts {
             double written = (double) records * raw / all;
             System.out.printf("archive, for a record: %.0f ns of processor, %.0f ns in all, %d bytes stored as %.0f%n", cpu / written, wall / written, all / records, stored / written);
         }
+        read(file);
         Files.delete(file);
+    }
+
+    private static void read(Path file) throws Exception {
+        ChunkReader reader = new ChunkReader();
+        for (int round = 0; round < 3; round++) {
+            long start = cpuNanos();
+            for (int key = 1; key <= 20_000; key++) {
+                reader.visit(file, StreamId.of(Channel.RESPONSE, 3 * key), 0, (number, bytes, offset, length) -> false);
+            }
+            long middle = cpuNanos();
+            reader.verify(file);
+            System.out.printf("reading one session: %d ns; verifying the chunk: %d ms%n", (middle - start) / 20_000, (cpuNanos() - middle) / 1_000_000);
+        }
     }
 
     private static void fix() {

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import meridian.replica.lineage.Stamp;
 import net.jpountz.lz4.LZ4Exception;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Finds one stream's messages in a {@link Chunk}, verifying all that it reads. Blocks on the disk. It keeps its buffers,
@@ -160,7 +159,7 @@ final class ChunkReader {
 
     private boolean hasSum(int expected) {
         try {
-            return Long.hashCode(page.decode(new UnsafeBuffer(stored.array()), stored.limit())) == expected;
+            return Long.hashCode(page.decode(stored.array(), stored.limit())) == expected;
         } catch (IndexOutOfBoundsException senseless) {
             return false;
         }

@@ -16,7 +16,7 @@ import meridian.replica.lineage.Stamp;
 
 /** Writes one {@link Chunk} after another, from the same buffers. Blocks on the disk. */
 final class ChunkWriter {
-    private static final int PAGE_BYTES = Miniature.size(12 << 10, 1 << 9);
+    private static final int PAGE_BYTES = Miniature.size(8 << 10, 1 << 9);
     private static final int MOST_UNUSED_PERCENT = 12;
 
     interface Contents {

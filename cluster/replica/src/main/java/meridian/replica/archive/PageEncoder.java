@@ -26,7 +26,7 @@ final class PageEncoder {
 
     static final int MAX_PACKED_BYTES = 2 * MAX_MESSAGE_BYTES;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ORDER);
+    static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ORDER);
 
     private final byte[] out;
     private final long[] previous = new long[KINDS * WORDS_PER_KIND];
