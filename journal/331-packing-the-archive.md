@@ -1,4 +1,4 @@
-# 331: The archive packs differences, and no longer uses LZ4
+# 331: The archive packs its messages as differences
 
 ## The problem
 

@@ -257,6 +257,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [290](290-one-rule-of-admission.md) One rule of admission
 - [291](291-storms-of-connections.md) Storms of connections
 - [292](292-what-is-left-in-a-desk.md) What is left in a desk's processor time
+- [330](330-the-replicas-thread-publishes.md) The replica's own thread publishes
+- [331](331-packing-the-archive.md) The archive packs its messages as differences
+- [332](332-what-each-stage-of-output-costs.md) What each stage of output costs
 - [350](350-a-log-of-our-own-under-ratis.md) Ratis gets a log of our own, over the same files
 
 ## Backups
