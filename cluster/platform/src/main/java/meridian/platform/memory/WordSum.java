@@ -10,6 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A checksum for single messages, which are too short for CRC-32C to be quick. A message has at least one word. Its bounds are
  * checked once, since a check for each word costs more than the sum does ({@code journal/332}).
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing between the first access and the fence can throw.
 public final class WordSum {
     private static final boolean LITTLE_ENDIAN = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN;
 
