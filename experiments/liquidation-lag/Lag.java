@@ -38,6 +38,7 @@ public class Lag {
     }
 
     static void step(Core core, long millis) {
+        millis -= millis % 2;
         if (millis < 0 || millis % 20 != 0) return;
         int stride = core.accounts() > 100_000 ? 61 : 7, waiting = 0, couldClose = 0;
         for (int id = 1; id <= core.highestAccountId(); id += stride) {

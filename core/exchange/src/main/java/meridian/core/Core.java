@@ -140,6 +140,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         }
         state.footprint.countHoldings();
         state.venue.finishRecord();
+        state.touched.afterRecord();
         transcript.endRecord(stateHash());
     }
 

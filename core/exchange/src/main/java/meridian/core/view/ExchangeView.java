@@ -153,9 +153,9 @@ public abstract class ExchangeView {
         return account.find(accountId) && !margin.isHealthy(account);
     }
 
-    /** From now on this copy notes which margins change, which costs it a few instructions for each. */
-    public final MarginReader followMargins() {
-        return new MarginReader(state);
+    /** From now on this copy tells of the margins that change, which costs it a few hundredths of its time. */
+    public final MarginReader followMargins(MarginVisitor first) {
+        return new MarginReader(state, first);
     }
 
     @SuppressWarnings("ReferenceEquality")

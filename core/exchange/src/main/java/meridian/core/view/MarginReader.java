@@ -19,9 +19,11 @@ import meridian.protocol.sbe.DiskLevel;
 
 /**
  * Keeps somebody's copy of all margins up to date, at a cost that follows the trading. It first reads every account, and does
- * that again if it is not called for so long that it has missed a change. It belongs to the core's thread.
+ * that again if it is left for so long that it has missed a change. It belongs to the core's thread, and so does its visitor, which
+ * hears of changes as records are applied.
  */
 public final class MarginReader {
+    private static final int MOST_PER_VISITOR = 65_536;
     private static final int FINISHED = Integer.MAX_VALUE;
 
     private static final int MOST_ORDERS_COUNTED = 128;
@@ -37,37 +39,36 @@ public final class MarginReader {
     private final Account account;
     private final Position position;
     private final Order order;
+    private MarginVisitor visitor;
+    /** How many more changes that visitor may be given. */
+    private int room = MOST_PER_VISITOR;
+
     private long nextChange;
     private int nextPlace = 1;
 
-    MarginReader(State state) {
+    MarginReader(State state, MarginVisitor first) {
+        visitor = first;
         this.state = state;
         touched = state.touched;
         account = new Account(state.accounts);
         position = new Position(state.positions);
         order = new Order(state.orders);
-        nextChange = touched.follow();
+        nextChange = touched.follow(this::readChanges);
     }
 
     public boolean reads(ExchangeView core) {
         return core.isOf(state);
     }
 
-    /** Reads about so many changes, accounts and positions at most. Returns whether the visitor is then up to date. */
-    public boolean read(int most, MarginVisitor visitor) {
-        if (!touched.keeps(nextChange)) {
-            nextChange = touched.count();
-            nextPlace = 1;
-        }
-        int changes = (int) Math.min(most, touched.count() - nextChange);
-        // The records that changed these rows have just relied on them, and their output is certified with this look.
-        state.store.trust();
-        try {
-            readChanges(nextChange + changes, visitor);
-        } finally {
-            state.store.stopTrusting();
-        }
-        readAccounts(most - changes, visitor);
+    /**
+     * Gives the visitor the newest changes, and about so many accounts and positions that it has yet to hear of. Then another takes its place.
+     * Returns whether all has now been told.
+     */
+    public boolean passTo(MarginVisitor next, int mostUnheard) {
+        readChanges();
+        readAccounts(mostUnheard);
+        visitor = next;
+        room = MOST_PER_VISITOR;
         return nextChange == touched.count() && nextPlace == FINISHED;
     }
 
@@ -126,48 +127,54 @@ public final class MarginReader {
         return Math.max(1, depth);
     }
 
-    private void readChanges(long end, MarginVisitor visitor) {
+    private void readChanges() {
+        if (!touched.keeps(nextChange)) {
+            nextChange = touched.count();
+            nextPlace = 1;
+        }
+        long end = Math.min(touched.count(), nextChange + room);
+        room -= (int) (end - nextChange);
         int lastAccount = 0;
         int lastPerpetual = 0;
         for (; nextChange < end; nextChange++) {
             int id = touched.account(nextChange);
             int perpetual = touched.perpetual(nextChange);
             if (id != lastAccount) {
-                visitAccount(id, false, visitor);
+                visitAccount(id, false);
                 lastAccount = id;
                 lastPerpetual = 0;
             }
             if (perpetual != 0 && perpetual != lastPerpetual) {
                 position.find(id, perpetual);
-                visitPosition(perpetual, visitor);
+                visitPosition(perpetual);
                 lastPerpetual = perpetual;
             }
         }
     }
 
     /** One that is opened later has nothing until it is touched. */
-    private void readAccounts(int most, MarginVisitor visitor) {
+    private void readAccounts(int most) {
         Places places = state.accounts.places;
         for (int left = most; left > 0 && nextPlace <= places.count(); nextPlace++) {
             int id = places.accountAt(nextPlace);
-            visitAccount(id, true, visitor);
+            visitAccount(id, true);
             Numbers rows = state.positions.rowsOf(id);
             for (int index = 0; index < rows.size; index++) {
                 position.moveTo(rows.values[index]);
-                visitPosition(position.id(), visitor);
+                visitPosition(position.id());
             }
             left -= 1 + rows.size;
         }
         nextPlace = nextPlace > places.count() ? FINISHED : nextPlace;
     }
 
-    private void visitAccount(int id, boolean whole, MarginVisitor visitor) {
+    private void visitAccount(int id, boolean whole) {
         account.moveTo(id);
         long cash = state.balances.unheld(id, Assets.MARGIN_ASSET);
         visitor.onAccount(id, cash, account.openOrders() > 0, account.liquidationCount(), whole);
     }
 
-    private void visitPosition(int perpetual, MarginVisitor visitor) {
+    private void visitPosition(int perpetual) {
         visitor.onPosition(
                 perpetual, position.size(), position.cost(), position.paidFundingIndex(), position.exposure());
     }

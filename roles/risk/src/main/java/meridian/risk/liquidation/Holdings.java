@@ -42,6 +42,10 @@ final class Holdings implements MarginVisitor {
 
     private int highestAccountId;
 
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     /** The listeners must not read this copy, since it is in the middle of a change. */
     Holdings(IntConsumer onChanged, IntConsumer onLiquidated) {
         this.onChanged = onChanged;
@@ -72,6 +76,14 @@ final class Holdings implements MarginVisitor {
             positions.remove(instrumentId);
         } else {
             positions.put(instrumentId, size, cost, paidFundingIndex, exposure);
+        }
+    }
+
+    /** Starts to bring the account into the cache. */
+    void touch(int accountId) {
+        int count = positions.moveTo(accountId);
+        if (count > 0) {
+            touched += accounts[2 * accountId] + positions.instrumentId(0) + positions.instrumentId(count - 1);
         }
     }
 

@@ -8,6 +8,8 @@ import meridian.core.view.PerpetualView;
 /** Carries what one look has read to the role's thread. It is used again and again, so that it makes no garbage. */
 final class News implements MarginVisitor {
     private static final int WORDS = 5;
+    /** So many entries' cache misses overlap. */
+    private static final int GROUP_WORDS = 32 * WORDS;
 
     // Each entry's first word has an ID, and these marks above it.
     private static final long OF_ACCOUNT = 1L << 32;
@@ -35,22 +37,30 @@ final class News implements MarginVisitor {
         add(instrumentId, size, cost, paidFundingIndex, exposure);
     }
 
-    int entries() {
-        return end / WORDS;
-    }
-
     /** It is empty afterwards. */
-    void passOn(MarginVisitor visitor) {
-        for (int at = 0; at < end; at += WORDS) {
+    void passOn(Holdings holdings) {
+        for (int at = 0, touched = 0; at < end; at += WORDS) {
             long head = words[at];
             if ((head & OF_ACCOUNT) != 0) {
-                visitor.onAccount(
+                touched = at < touched ? touched : readAhead(holdings, at);
+                holdings.onAccount(
                         (int) head, words[at + 1], (head & HAS_ORDERS) != 0, words[at + 2], (head & WHOLE) != 0);
             } else {
-                visitor.onPosition((int) head, words[at + 1], words[at + 2], words[at + 3], words[at + 4]);
+                holdings.onPosition((int) head, words[at + 1], words[at + 2], words[at + 3], words[at + 4]);
             }
         }
         end = 0;
+    }
+
+    /** Only between accounts. Returns how far it has got. */
+    private int readAhead(Holdings holdings, int from) {
+        int to = Math.min(end, from + GROUP_WORDS);
+        for (int at = from; at < to; at += WORDS) {
+            if ((words[at] & OF_ACCOUNT) != 0) {
+                holdings.touch((int) words[at]);
+            }
+        }
+        return to;
     }
 
     private void add(long head, long first, long second, long third, long fourth) {

@@ -11,7 +11,7 @@ import meridian.core.view.MarginReader;
 import meridian.core.view.MarginReader.Wanted;
 
 /**
- * All that the liquidator asks of the core's thread: a look at what has changed, while that is still in the processor's cache.
+ * All that the liquidator asks of the core's thread: a look that collects what has changed, and reads the prices.
  * Looks overlap, so that they keep their pace while each waits to be certified.
  */
 final class NewsFeed {
@@ -20,9 +20,7 @@ final class NewsFeed {
     /** 20,000 records a second are more than price feeds alone send. Below that, with nobody in distress, the replica may sleep. */
     private static final long NANOS_PER_RECORD_WHEN_BUSY = 50_000;
 
-    private static final int ENTRIES_PER_LOOK = 8_192;
-    /** After a look with so many, the next does not wait for the time to read prices. */
-    private static final int MANY_ENTRIES = 512;
+    private static final int UNHEARD_PER_LOOK = 8_192;
     /** Beyond this the core has stopped, or the witnesses have. */
     private static final int MOST_UNANSWERED = 32;
 
@@ -30,8 +28,9 @@ final class NewsFeed {
     private final Supplier<Wanted> wanted;
     private final Consumer<News> listener;
     private final Deque<News> spares = new ArrayDeque<>();
-    /** Only looks touch it. */
+    // Only the core's thread touches these two.
     private MarginReader reader;
+    private News filling;
 
     private int unanswered;
     private long pricedAtNanos;
@@ -64,11 +63,14 @@ final class NewsFeed {
     }
 
     /** @param depths null for no prices */
-    private News read(Core core, News news, Wanted depths) {
+    private News read(Core core, News empty, Wanted depths) {
         if (reader == null || !reader.reads(core)) {
-            reader = core.followMargins();
+            filling = new News();
+            reader = core.followMargins(filling);
         }
-        news.complete = reader.read(ENTRIES_PER_LOOK, news);
+        News news = filling;
+        filling = empty;
+        news.complete = reader.passTo(empty, UNHEARD_PER_LOOK);
         news.perpetuals = depths == null ? List.of() : reader.perpetuals(depths);
         news.sequence = core.sequence();
         news.timeNanos = core.timeNanos();
@@ -78,7 +80,7 @@ final class NewsFeed {
 
     private void onRead(News news, long sincePricesNanos) {
         unanswered--;
-        hurries = !news.complete || news.entries() >= MANY_ENTRIES;
+        hurries = !news.complete;
         if (sincePricesNanos > 0) {
             busy = news.sequence - pricedSequence >= sincePricesNanos / NANOS_PER_RECORD_WHEN_BUSY;
             pricedSequence = news.sequence;
