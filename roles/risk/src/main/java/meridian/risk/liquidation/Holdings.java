@@ -168,7 +168,8 @@ final class Holdings implements MarginVisitor {
                 holders.add(
                         accountId,
                         Ranking.score((double) unrealised(perpetual, index), cost, (double) margin.gross(), (double)
-                                margin.equity()));
+                                margin.equity()),
+                        Math.abs(size));
             }
         }
         return count;
