@@ -162,7 +162,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         intake.setVenueNanos(replicas.venueNanos(), replicas.stalledNanos(nowNanos));
         intake.setDisksFull(replicas.disksAreFull());
         intake.admission().onRiskProgress(nowNanos, replicas.appliedByRisk(), replicas.position());
-        intake.admission().window().onSequence(replicas.position());
+        intake.admission().window().onReplicas(replicas.position(), replicas.roundTripNanos(nowNanos));
         health.review(nowNanos);
         if (!health.works()) {
             intake.admission().onStall(nowNanos);

@@ -27,6 +27,7 @@ final class Window {
     private static final long MEMORY_NANOS = MILLISECONDS.toNanos(200);
     private static final long IDLE_MEMORY_NANOS = MILLISECONDS.toNanos(2_000);
     private static final long SHORTEST_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
+    private static final long LONGEST_PING_NANOS = MILLISECONDS.toNanos(1_000);
     private static final double SECOND_NANOS = 1e9;
 
     private final Latency latency = new Latency();
@@ -54,6 +55,7 @@ final class Window {
     private boolean shed;
     private long polledNanos;
     private long longCycleNanos;
+    private long longPingNanos;
 
     Window(long nowNanos) {
         tripStartNanos = sampleStartNanos = polledNanos = nowNanos;
@@ -84,9 +86,10 @@ final class Window {
         answered += requests;
     }
 
-    /** The venue's newest record whose output has come. */
-    void onSequence(long newest) {
+    /** @param newest the venue's newest record whose output has come */
+    void onReplicas(long newest, long pingNanos) {
         sequence = newest;
+        longPingNanos = Math.max(longPingNanos, Math.min(pingNanos, LONGEST_PING_NANOS));
     }
 
     void onFull() {
@@ -138,8 +141,10 @@ final class Window {
                     * Math.min(estimate > perSecond ? 1 : 0.5, (double) sampleNanos / memoryNanos);
         }
         double recordsPerSecond = (sequence - sequenceBeforeSample) * SECOND_NANOS / sampleNanos;
-        // A trip begins and ends in one of the desk's own cycles.
-        boolean unexplained = roundTripNanos > latency.nanos() + QUEUE_NANOS + 2 * longCycleNanos;
+        // A trip begins and ends in one of the desk's own cycles. A queue on its link delays pings too, and hides what
+        // the venue does.
+        boolean unexplained = roundTripNanos > latency.nanos() + QUEUE_NANOS + 2 * longCycleNanos + longPingNanos;
+        longPingNanos /= 2;
         if (!atCapacity && !stalled) {
             latency.onCalm(recordsPerSecond, Math.min(1, (double) sampleNanos / MEMORY_NANOS));
         }
