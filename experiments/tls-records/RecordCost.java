@@ -20,7 +20,9 @@ public final class RecordCost {
         char[] password = "password".toCharArray();
         KeyStore store = KeyStore.getInstance(new File(arguments[0]), password);
         var own = (X509Certificate) store.getCertificate("own");
-        SslContext client = Tls.forLinks(SslContextBuilder.forClient().trustManager(own).endpointIdentificationAlgorithm("HTTPS"));
+        SslContext client = Tls.forLinks(SslContextBuilder.forClient()
+                .option(io.netty.handler.ssl.OpenSslContextOption.GROUPS, System.getProperty("groups", "X25519MLKEM768,x25519").split(","))
+                .trustManager(own).endpointIdentificationAlgorithm("HTTPS"));
         SslContext server = Tls.forLinks(SslContextBuilder.forServer((PrivateKey) store.getKey("own", password), own));
         int count = Integer.parseInt(arguments[1]);
         TlsRecords[] clients = new TlsRecords[count];

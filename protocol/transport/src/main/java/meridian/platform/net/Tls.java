@@ -29,6 +29,9 @@ public final class Tls {
     /** A client's handshake may wait behind thousands, at both ends. Giving it up would waste what has been done, and add another. */
     static final long CLIENT_HANDSHAKE_MILLIS = 30_000;
 
+    /** The default adds ML-KEM, which makes a crowd's handshakes dearer at both ends (journal/343). Ports and nodes still use it. */
+    private static final String[] CLIENTS_GROUPS = {"x25519", "secp256r1"};
+
     private final Supplier<? extends Trust> trust;
 
     Tls(Supplier<? extends Trust> trust) {
@@ -37,7 +40,8 @@ public final class Tls {
 
     /** For a client, which checks the venue's certificate and proves itself with a password. */
     public static Tls trusting(Path nodeAuthorityCertificate) {
-        SslContext connecting = forLinks(client(nodeAuthorityCertificate.toFile()));
+        SslContext connecting =
+                forLinks(client(nodeAuthorityCertificate.toFile()).option(OpenSslContextOption.GROUPS, CLIENTS_GROUPS));
         Trust fixed = () -> connecting;
         return new Tls(() -> fixed);
     }
