@@ -31,6 +31,9 @@ public final class Leadership implements ReplicatedLog {
     /** Complaints from before it could serve, which after a restart is well after its election, are about the outage. */
     private static final long SETTLING_NANOS = 500_000_000;
 
+    /** From one survey to the next. A leader that is so short of processor time has kept its submitters waiting too. */
+    private static final long HELD_UP_NANOS = 200_000_000;
+
     private static final Comparator<Report> FITNESS =
             Comparator.comparing((Report peer) -> peer.is(Flag.WELL_LINKED)).thenComparing(Report::last);
 
@@ -50,7 +53,8 @@ public final class Leadership implements ReplicatedLog {
     private int slowDiskScore;
     private long steppedAsideNanos;
     private long reviewedTerm;
-    private long leadsSinceNanos;
+    private long reviewedNanos;
+    private long steadySinceNanos;
 
     Leadership(
             Node node,
@@ -173,11 +177,12 @@ public final class Leadership implements ReplicatedLog {
 
     private Optional<String> whyOutOfReach(List<Report> betterReached, long nowNanos) {
         long term = leadingTerm();
-        if (term != reviewedTerm) {
+        if (term != reviewedTerm || nowNanos - reviewedNanos > HELD_UP_NANOS) {
             reviewedTerm = term;
-            leadsSinceNanos = nowNanos;
+            steadySinceNanos = nowNanos;
         }
-        boolean outOfReach = nowNanos - leadsSinceNanos > SETTLING_NANOS && !betterReached.isEmpty();
+        reviewedNanos = nowNanos;
+        boolean outOfReach = nowNanos - steadySinceNanos > SETTLING_NANOS && !betterReached.isEmpty();
         return outOfReach ? Optional.of("most submitters of a role cannot reach it") : Optional.empty();
     }
 

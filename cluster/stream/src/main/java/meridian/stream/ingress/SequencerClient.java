@@ -156,7 +156,7 @@ public final class SequencerClient implements Ingress {
         for (Connection connection : connections) {
             connection.maintain(nowNanos);
         }
-        if (!patient && nowNanos - leaderHeardNanos > STRANDED_NANOS) {
+        if (!patient && nowNanos - leaderHeardNanos > STRANDED_NANOS && !isShakingHands(nowNanos)) {
             complain(nowNanos);
         }
         if (leader == null) {
@@ -177,6 +177,18 @@ public final class SequencerClient implements Ingress {
             leader.link.flush();
         }
         return batches;
+    }
+
+    /** On full processors TLS takes seconds. A machine that has taken the connection is slow, and not out of reach. */
+    private boolean isShakingHands(long nowNanos) {
+        for (Connection connection : connections) {
+            if (connection.link != null
+                    && connection.link.isHandshaking()
+                    && nowNanos - leaderHeardNanos < PATIENCE_NANOS + Link.HANDSHAKE_PATIENCE_NANOS) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The leader may be well and in touch with its peers. Only they can tell it that its submitters are not. */
