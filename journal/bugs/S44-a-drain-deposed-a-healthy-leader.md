@@ -1,6 +1,6 @@
 # S44: A drain of any node could depose a healthy leader
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -24,7 +24,14 @@ A client for one message announces no role, so it has no say in who leads.
 
 A leader that only relays or sequencers cannot submit to keeps the lead, and their records of actions wait meanwhile.
 
-## Still open
+## The second cause
 
-Under TLS on full processors, a `drain` of any node can still make a healthy leader hand over. With the fix that happened twice in the one round of drains that was finished, on processors so full that traders waited up to 20 s.
-The cause is not known: each claim still makes three handshakes at every node, which may starve the ordinary clients. No test shows it.
+With that fix, drains under TLS on full processors still deposed leaders. We held a whole `up --tls --traders` to two processors beside three busy loops, and drained its nodes in turn for about two minutes.
+The leader tried to hand over for the same reason nine times in one run, and four in another.
+
+A submitter dials the leader afresh when that has committed nothing for a second, and only the leader. It then complained to the followers for as long as its handshake took. A leader that is short of processor time also sends its statuses late, and believed the complaints about that.
+
+A submitter now keeps quiet while a handshake is under way, for 5 s at most, since a machine that has taken the connection is within reach. A leader that has itself been held up for 200 ms ignores complaints for the next 500 ms.
+In two more runs nobody handed over. The two changes were not tried apart. One of those runs still had elections, because its leader was silent for longer than the timeout.
+
+`StrandedTest` covers the submitter's half. The leader's half has no test but those runs. A leader that submitters cannot reach, and that is held up again and again, now keeps the lead until it has run steadily for half a second.
