@@ -1,6 +1,6 @@
 # O37: Long round trips made the desks starve a venue that had time to spare
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: delaying the replicas of a simulated venue, after a real one had shed orders at half its capacity.
 
@@ -20,6 +20,7 @@ A desk notices that the whole venue does less while trips get no shorter, and co
 
 `BoundedWaitTest.norOnceItIsClearThatLongRoundTripsAreNoQueue`.
 
-## Limit
+## Still open
 
 Finding that out takes three trips. From about 200 ms on, clients have been told to send less by then, and do so for two seconds.
+With 450 ms added at once, the longest wait is 2.4 s, as it was before (`BoundedWaitTest.evenIfEveryRoundTripSuddenlyTakesHalfASecond`).

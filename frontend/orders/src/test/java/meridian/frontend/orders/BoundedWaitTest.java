@@ -371,6 +371,20 @@ class BoundedWaitTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "O37: a desk needs three round trips to tell them from a queue",
+            withExceptions = AssertionError.class)
+    void evenIfEveryRoundTripSuddenlyTakesHalfASecond() {
+        Crowd crowd = new Crowd(venue, 600);
+        setSpeed(40);
+        crowd.trade(20, 1_500);
+        venue.replicas().forEach(replica -> replica.lagNanos = MILLISECONDS.toNanos(500));
+        crowd.trade(20, 4_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
     void nothingIsRefusedBecauseTheClientHasNotBeenReading() {
         LibraryClient alice = new LibraryClient(venue, ALICE);
         alice.session.pauseReading(true);
