@@ -40,7 +40,8 @@ public class SequencePath {
         directory = Files.createDirectories(Path.of(args[1]));
         long rate = Long.parseLong(args[2]), seconds = Long.parseLong(args[3]);
         ClusterLayout layout = new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).nodes(NodeRole.RELAY, 2)
-                .nodes(NodeRole.GATEWAY, 1).nodes(NodeRole.ORDERS, 1).nodes(NodeRole.MATCHING, 1).nodes(NodeRole.RISK, 1).basePort(11000).operatorCredential("00");
+                .nodes(NodeRole.GATEWAY, 1).nodes(NodeRole.ORDERS, 1).nodes(NodeRole.MATCHING, 1).nodes(NodeRole.RISK, 1).basePort(11000).operatorCredential("00")
+                .set(Setting.WARM_UP_MS, Setting.WARM_UP_MS.defaultValue());
         for (Setting setting : Setting.values()) if (Long.getLong(setting.name()) != null) layout.set(setting, Long.getLong(setting.name()));
         ClusterFile.write(layout.build(), directory.resolve("cluster.toml"));
         meridian("found", "found", "sequencer-1").waitFor();
