@@ -25,8 +25,12 @@ So the prototype itself only just meets the goal for a crash, with no seals, bou
 | That, and reading ahead along all chains at once; empty pages and holders' bits dealt with in batches | crash | 1,473 | 1,366 |
 | The same | peak | 804 | 720 |
 | New pages, the splits of an index and the first makers of a liquidation read ahead | crash | 1,446 | 1,441 |
+| A sweep no longer takes orders for lapsed by their price; a ring is read from both ends | `twice-the-peak.toml`, a quarter as long | 1,719 | 1,622 |
+| The same | its first million records | 2,386 | 2,006 |
 
-The parts of a line were not timed apart. The last line took two thirds of the unforeseen misses away and gained nothing here. It stays, since a miss costs more on a machine with a slower shared cache; we did not measure that.
+The last step came from counting cold lines. Makers' quotes reserve for a move of the mark, and so do not lapse, but reading ahead took them for lapsed and went on past them. As the fall began it fetched 26 lines a record, and now fetches 14.
+
+The parts of a line were not timed apart. The step before the last took two thirds of the unforeseen misses away and gained nothing here. It stays, since a miss costs more on a machine with a slower shared cache; we did not measure that.
 
 Events have a price. Publishing rose from 90 to about 190 ns in a crash, and from 42 to 85 at the peak, since the second thread now encodes.
 

@@ -27,7 +27,7 @@ public final class Order extends Cursor {
         }
     }
 
-    private static final int WIDTH = 16;
+    static final int WIDTH = 16;
     private static final int LINE = 8;
 
     /** Of a session's requests or a book's messages: enough for a million a second over five centuries. */

@@ -41,16 +41,21 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
         }
     }
 
-    /** Counts the oldest orders with IDs below a number, up to a limit, and offers them to the selection if there is one. */
+    /**
+     * Counts the oldest orders with IDs below a number, up to a limit, and offers them to the selection if there is one. It reads ahead
+     * from the other end, so that two cache misses are under way at a time.
+     */
     int select(Account account, int session, int instrument, long belowId, int limit, Selection selection) {
         int newest = newest(account, session, instrument);
         int count = 0;
+        int fromTheEnd = newest;
         int row = newest == NONE ? NONE : next(orders.check(newest));
         for (; row != NONE && count < limit && orders.key(orders.check(row)) < belowId; count++) {
             if (selection != null) {
                 selection.offer(row);
             }
             row = row == newest ? NONE : next(row);
+            fromTheEnd = orders.touchLink(fromTheEnd, links.previous());
         }
         return count;
     }

@@ -48,6 +48,12 @@ public final class Orders extends PooledTable {
         }
     }
 
+    /** Starts bringing a whole row into the cache, and returns a link of its second line, unchecked. */
+    int touchLink(int row, Column link) {
+        touched = peek(row, Order.OPEN);
+        return (int) peek(row, link);
+    }
+
     /** For any list but the queue. */
     void setLink(int row, Column link, int to) {
         set(row, Order.USES_SECOND_LINE, true);

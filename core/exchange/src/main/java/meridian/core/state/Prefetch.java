@@ -227,7 +227,8 @@ public final class Prefetch {
             wantWhole(rings.order(place));
         }
         holdings.findRows();
-        orders.wantFree(placing.size * 5 / 4 - named.size - met.size, 1, wanted.orders);
+        orders.wantFree(
+                placing.size * 5 / 4 - named.size - met.size, joinedRings == 0 ? 1 : Order.WIDTH, wanted.orders);
         wanted.fetch();
 
         named.clear();

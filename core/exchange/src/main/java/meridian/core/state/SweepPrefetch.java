@@ -15,10 +15,8 @@ final class SweepPrefetch {
     /** By side of a book: its sweep, unless that is another side's. */
     private final short[] sweepOfSide = new short[2 * (Instruments.MAX_ID + 1)];
 
-    // For each sweep: its next level, the rungs before which orders have lapsed and after which it stops, and what it
-    // still wants.
+    // For each sweep: its next level, the rung after which it stops, and what it still wants.
     private final Numbers sweeps;
-    private final long[] liveRungs;
     private final long[] lastRungs;
     private final long[] wanted;
 
@@ -31,7 +29,6 @@ final class SweepPrefetch {
         orders = state.orders;
         levels = state.levels;
         sweeps = new Numbers(takers);
-        liveRungs = new long[takers + 1];
         lastRungs = new long[takers + 1];
         wanted = new long[takers + 1];
         queues = new Numbers(makers);
@@ -41,17 +38,15 @@ final class SweepPrefetch {
 
     /** @param limit 0 for none */
     void expect(BookSide resting, long limit, long quantity) {
-        Instrument instrument = resting.instrument;
+
         int best = resting.bestLevel();
-        int side = 2 * instrument.id() + resting.sells();
+        int side = 2 * resting.instrument.id() + resting.sells();
         int sweep = sweepOfSide[side];
         if (sweep >= sweeps.size || sweeps.values[sweep] != best) {
             sweep = sweeps.size;
             sweepOfSide[side] = (short) sweep;
             sweeps.add(best);
             lines.level(best);
-            liveRungs[sweep] = instrument.perpetualBit()
-                    * resting.rung(instrument.referencePrice() + resting.signed(instrument.lapseDistance()));
             lastRungs[sweep] = 0;
             wanted[sweep] = 0;
         }
@@ -85,15 +80,12 @@ final class SweepPrefetch {
         sweeps.clear();
         for (int sweep = 0; sweep < count; sweep++) {
             int level = sweeps.values[sweep];
-            long rung = levels.rung(level);
-            int within = noneNegative(lastRungs[sweep] - rung);
+            int within = noneNegative(lastRungs[sweep] - levels.rung(level));
             int met = within & Levels.hasPrice(level);
             wantedOfQueue[queues.size] = wanted[sweep];
             queues.addIf(met, Level.peekFirst(levels, level));
-            long left =
-                    wanted[sweep] - (met & noneNegative(rung - liveRungs[sweep])) * Level.peekQuantity(levels, level);
+            long left = wanted[sweep] - met * Level.peekQuantity(levels, level);
             int next = levels.peekOnward(level);
-            liveRungs[sweeps.size] = liveRungs[sweep];
             lastRungs[sweeps.size] = lastRungs[sweep];
             wanted[sweeps.size] = left;
             sweeps.addIf(within & noneNegative((left - 1) | (next - 1)), next);

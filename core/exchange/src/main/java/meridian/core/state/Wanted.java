@@ -21,19 +21,31 @@ final class Wanted {
     private final WantedLines[] all;
 
     Wanted(State state) {
+        sessions = new WantedLines(state.sessions, CAPACITY);
+        accounts = new WantedLines(state.accounts, CAPACITY);
+        orderBuckets = new WantedLines(state.openOrders.index.buckets, CAPACITY);
+        holdingBuckets = new WantedLines(state.holdings.buckets, CAPACITY);
+        marginRows = new WantedLines(state.balances.marginRows, CAPACITY);
+        balances = new WantedLines(state.balances, CAPACITY);
+        positions = new WantedLines(state.positions, CAPACITY);
+        orders = new WantedLines(state.orders, 2 * CAPACITY);
+        levels = new WantedLines(state.levels, 2 * CAPACITY);
+        levelHeads = state.levels.chains().wantedHeads(CAPACITY);
+        ladder = new WantedLines(state.levels.ladder, CAPACITY);
+        ladderHeads = state.levels.ladder.chains().wantedHeads(CAPACITY);
         all = new WantedLines[] {
-            sessions = new WantedLines(state.sessions, CAPACITY),
-            accounts = new WantedLines(state.accounts, CAPACITY),
-            orderBuckets = new WantedLines(state.openOrders.index.buckets, CAPACITY),
-            holdingBuckets = new WantedLines(state.holdings.buckets, CAPACITY),
-            marginRows = new WantedLines(state.balances.marginRows, CAPACITY),
-            balances = new WantedLines(state.balances, CAPACITY),
-            positions = new WantedLines(state.positions, CAPACITY),
-            orders = new WantedLines(state.orders, 2 * CAPACITY),
-            levels = new WantedLines(state.levels, 2 * CAPACITY),
-            levelHeads = state.levels.chains().wantedHeads(CAPACITY),
-            ladder = new WantedLines(state.levels.ladder, CAPACITY),
-            ladderHeads = state.levels.ladder.chains().wantedHeads(CAPACITY)
+            sessions,
+            accounts,
+            orderBuckets,
+            holdingBuckets,
+            marginRows,
+            balances,
+            positions,
+            orders,
+            levels,
+            levelHeads,
+            ladder,
+            ladderHeads
         };
     }
 

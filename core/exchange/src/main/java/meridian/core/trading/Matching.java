@@ -123,11 +123,12 @@ final class Matching {
             if (takes == 0) {
                 break;
             }
-            boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || incoming.order.isImposed();
+            boolean lapsed = Risk.hasLapsed(side.opposite(), resting.order);
+            boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || lapsed || incoming.order.isImposed();
             if (unforeseen && Prefetch.isDueAfter(meetings)) {
-                prefetch.beforeSweep(side.opposite(), limit, takes, 2 * meetings);
+                prefetch.beforeSweep(side.opposite(), limit, lapsed ? Long.MAX_VALUE : takes, 2 * meetings);
             }
-            if (Risk.hasLapsed(side.opposite(), resting.order)) {
+            if (lapsed) {
                 cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
             } else if (resting.order.account() != incoming.order.account()) {
                 trade(incoming, takes, wanted, resting.order.joined() >= firstFeedNumber);
