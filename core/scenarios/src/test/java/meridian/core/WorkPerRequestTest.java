@@ -80,10 +80,10 @@ class WorkPerRequestTest {
         }
 
         for (long price = PRICE; price > PRICE * 93 / 100; price--) {
+            IntStream.range(0, 10).forEach(tick -> send.tick());
             for (int book = 1; book <= BOOKS; book++) {
                 send.index(book, price);
             }
-            IntStream.range(0, 10).forEach(tick -> send.tick());
             assertThat(visitsIn(() -> send.withdraw(1, DOLLARS, 1))).isLessThan(1_000);
             assertThat(venue.rejection()).isNull();
         }
