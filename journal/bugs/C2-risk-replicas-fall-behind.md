@@ -92,6 +92,12 @@ The cost is one more link to each sequencer, and up to 8 MB of stale proposals a
 
 An account that was opened, funded and bankrupted within the lag was never named. Once no risk replica has been current for 6 s, perpetuals now take only closing orders, and the core calls the roll itself ([journal 240](../240-declared-price-feeds.md)). The test is `NoRiskReplicaTest.norDoesAnAccountThatIsOpenedAndRuinedWithinTheirLag`.
 
+## In 0.3.0
+
+Much of the above is gone. A risk replica's looks no longer grow with the distress, so they are not slowed while it is behind ([321](../321-risk-keeps-its-own-copy.md)).
+Its roll calls name nobody, and the core ignores them while the other replica is prompt ([320](../320-the-core-calls-its-own-roll.md)). Market data replicas answer queries too ([U30](U30-no-command-worked-without-a-risk-replica.md)).
+
 ## Still open
 
-Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused until one has caught up.
+Only the faster risk replica sets the venue's pace, and only while it is under 3 s behind, so one on a slower machine can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, the port for queries refuses them until one has caught up.
+We have left that so, because the alternative lets one sick machine slow every trader, which `noOrderWaitsForOneThatCannotBeHelpedOrIsNotNeeded` forbids. If the faster one then dies, the core liquidates by itself after a second.
