@@ -32,6 +32,7 @@ class Backup:
             (self.directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
             self.start_store()
             trial.hold(15)
+            subprocess.run(["weed", "shell", "-master=127.0.0.1:9333"], input=b"s3.bucket.create -name backups\n", capture_output=True, check=True)
         self.start()
 
     def spawn(self, log: str, *command: object) -> subprocess.Popen[bytes]:
@@ -69,7 +70,7 @@ def backup_of(trial: Any) -> Backup:
 @act("backups")
 def backed_up_through_faults(trial: Any, cluster: Any, network: Any) -> None:
     backup = backup_of(trial)
-    for victims in [cluster.leader()], [cluster.nodes["relay-a1"], cluster.nodes["risk-b"]], [cluster.nodes["risk-a"]]:
+    for victims in [cluster.leader()], [cluster.nodes["relay-b1"], cluster.nodes["risk-b"]], [cluster.nodes["risk-a"]]:
         trial.hold(trial.random.uniform(3, 6))
         cluster.kill(victims)
         trial.hold(trial.random.uniform(0, 3))
