@@ -7,11 +7,12 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import signal
 import subprocess
 from typing import Any
 
-from acts import act
+from acts import act, others
 
 from cluster import Stuck
 
@@ -55,11 +56,28 @@ class Backup:
         self.process.kill()
         self.process.wait()
 
-    def command(self, *arguments: object) -> None:
+    def command(self, *arguments: object) -> str:
         done = self.trial.cluster.command(*arguments, self.place)
         self.trial.say(*arguments, done.stdout)
         if done.returncode:
             raise Stuck(f"{arguments[0]}: {done.stdout}")
+        return str(done.stdout)
+
+    def damage_a_part(self) -> None:
+        """With a bit flipped in a part of the stream, or the part gone, it must be refused, and be sound up to the record that it names."""
+        part = self.trial.random.choice(sorted(self.directory.glob("stream/*.blocks"))[-4:])
+        sound = part.read_bytes()
+        at = self.trial.random.randrange(len(sound))
+        for damaged in sound[:at] + bytes([sound[at] ^ 4]) + sound[at + 1:], None:
+            part.write_bytes(damaged) if damaged else part.unlink()
+            refusal = self.trial.cluster.command("restore", "--verify", "--from", self.place)
+            self.trial.say(refusal.stdout)
+            good = re.search(r"last good record is (\d+)", refusal.stdout)
+            if refusal.returncode and good:
+                self.command("restore", "--verify", "--sequence", good[1], "--from")
+            else:
+                self.trial.broken.append(("damage-unseen", f"{part.name}: {refusal.stdout}"))
+        part.write_bytes(sound)
 
 
 def backup_of(trial: Any) -> Backup:
@@ -103,7 +121,11 @@ def lose_everything_and_restore(trial: Any, cluster: Any, once_more: bool) -> No
         for node in cluster():
             node.wipe()
             node.reboot()
-        backup.command("restore", "--from")
+        if once_more and not backup.store:
+            backup.damage_a_part()
+        last = re.findall(r"records \d+ to (\d+)", backup.command("restore", "--verify", "--from"))[0]
+        for nodes in cluster("sequencer"), others(cluster, cluster("sequencer")):
+            backup.command("restore", "--nodes", ",".join(map(str, nodes)), "--sequence", last, "--from")
     backup.start()
 
 
