@@ -17,7 +17,8 @@ import org.agrona.DirectBuffer;
 
 /** Opens one share of the offline positions as their holders would: each logs in, sends its orders and logs out. */
 final class OfflineHolders {
-    private static final int AT_ONCE = 128;
+    /** Over all shares. */
+    private static final int AT_ONCE = 2_048;
 
     private final Assignment assignment;
     private final Network network;
@@ -41,7 +42,7 @@ final class OfflineHolders {
 
     void doWork(long nowNanos) {
         visits.removeIf(Visit::leaveIfDone);
-        while (begun < holders && visits.size() < AT_ONCE) {
+        while (begun < holders && visits.size() * assignment.share().count() < AT_ONCE) {
             visits.add(new Visit(positions.holder(assignment.share().trader(begun++))));
         }
         visits.forEach(visit -> visit.session.doWork(nowNanos));

@@ -24,6 +24,11 @@ final class Phases {
     /** Waking for each request would take a processor from the venue. Any lateness is charged to the venue's latency. */
     private static final long SHORTEST_WAIT_NANOS = 200_000;
 
+    /** At high rates a thread sends at this pace, since a write or a nap costs about the same for one request as for ten (journal/360). */
+    private static final long RUSH_PACE_NANOS = 1_000_000;
+
+    private static final int RUSH_RATE = 200_000;
+
     private static final long LATEST_RESEND_NANOS = 15_000_000_000L;
 
     private record Resend(long dueNanos, TraderSession session, DirectBuffer request) {}
@@ -40,6 +45,7 @@ final class Phases {
     private final SplittableRandom sessionRandom;
     private final Queue<Resend> resends = new PriorityQueue<>(Comparator.comparingLong(Resend::dueNanos));
 
+    private long nextSendNanos;
     private int phaseIndex = -1;
     private long nextReconnectNanos = Long.MAX_VALUE;
 
@@ -60,8 +66,8 @@ final class Phases {
 
     /** Takes the time on the timeline, and returns how long the thread may wait. */
     long doWork(long nanos) {
-        if (nanos < 0) {
-            return -nanos;
+        if (nanos < nextSendNanos) {
+            return nextSendNanos - nanos;
         }
         while (phaseIndex < timeline.phaseAt(Math.min(nanos, schedule.dueNanos()))) {
             enter(++phaseIndex);
@@ -87,7 +93,14 @@ final class Phases {
             sessions.get(sessionRandom.nextInt(sessions.size())).changeGateway();
             planReconnect(nextReconnectNanos);
         }
-        return schedule.dueNanos() <= nanos ? 0 : Math.max(SHORTEST_WAIT_NANOS, schedule.dueNanos() - nanos);
+        if (schedule.dueNanos() <= nanos) {
+            return 0;
+        }
+        if (timeline.phase(phaseIndex).rate() >= RUSH_RATE) {
+            nextSendNanos = nanos + RUSH_PACE_NANOS;
+            return RUSH_PACE_NANOS;
+        }
+        return Math.max(SHORTEST_WAIT_NANOS, schedule.dueNanos() - nanos);
     }
 
     boolean areOver(long nanos) {

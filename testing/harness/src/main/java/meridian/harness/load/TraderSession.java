@@ -213,7 +213,7 @@ final class TraderSession implements SessionListener {
     void askForTurn() {
         if (!awaitsTurn) {
             awaitsTurn = true;
-            floor.turns().giveSoon(seat, this);
+            floor.turns().giveSoon(this);
         }
     }
 }

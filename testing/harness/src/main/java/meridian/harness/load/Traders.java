@@ -59,7 +59,7 @@ final class Traders implements Load {
         gateways = assignment.addresses(NodeRole.GATEWAY, 0);
         flow = new OrderFlow(workload, share);
         Stopwatch stopwatch = new Stopwatch(new Timeline(workload.phases()));
-        Turns turns = new Turns(sessions, traders, share.size(workload.makers()));
+        Turns turns = new Turns(sessions, traders);
         floor = new Floor(flow, recorder, stopwatch, turns, workload.sessions(), workload.historyMessages() == 0);
         phases = new Phases(assignment, floor, stopwatch, sessions);
         offline = new OfflineHolders(assignment, network, floor);
@@ -108,7 +108,8 @@ final class Traders implements Load {
             case RUN -> waitNanos = Math.min(waitNanos, phases.doWork(nowNanos - startNanos));
             case WATCH, AWAIT_OUTCOMES, FINISH -> {}
         }
-        return Math.min(waitNanos, floor.turns().give(nowNanos));
+        floor.turns().give(nowNanos);
+        return waitNanos;
     }
 
     /** The cursor counts the sessions, from the first, that have logged in. */
