@@ -14,11 +14,12 @@ import subprocess
 import tempfile
 import threading
 import time
-import tomllib
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+import tomllib
 
 TICKS = os.sysconf("SC_CLK_TCK")
 FRONT_END_FIGURES = ("credits", "requests_in_flight", "orders_shed")
