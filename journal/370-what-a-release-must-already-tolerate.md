@@ -37,3 +37,12 @@ and a test holds a cluster half on each release.
 [228](228-a-scratch-release.md#runs-of-testingupgraderun) has a run that used up its 20 minutes in the third roll. Its logs are lost. We ran it again with a second cluster and others' tests on the same six processors, at a load average of over 200.
 The first two rolls took 5 to 22 s a node. In the third, one process took 35 s to reach its first log line, a node took 80 s, and the sequencers went through five terms in 15 s. No node was stuck, and we ended the run.
 So starvation alone gives that picture. V1 was present in the failed run too, and made each roll depend on a fetch of a checkpoint. We cannot tell whether it played a part.
+
+Later runs had the history node too, at 2,000 orders a second on six shared processors.
+
+| From | Result |
+|---|---|
+| A commit | The scratch release did not compile, after a change to the core. We mended its script |
+| The commit 2ca407f0 | Passed. The longest wait of 683,882 orders was 658 ms, and none was refused or rejected |
+| An archive | No node started ([V4](bugs/V4-the-archive-lacked-a-jar.md)) |
+| The archive of 0f836b98, partly beside the whole test suite | Passed. The longest wait of 1,046,115 orders was 626 ms, and none was refused or rejected |
