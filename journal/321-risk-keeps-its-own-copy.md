@@ -42,7 +42,8 @@ The copy has a price in a calm market. In the seconds of `twice-the-peak.toml` b
 - **The drift first added up each look's largest move.** The workloads price a twenty-fifth of the books every 20 ms, so it ran 25 times too fast, and judging was nearly half of the role's time. It now has laps, as the core's has.
   Accounts near a line are then due in every pass, so a pass rests in proportion to its work. Rankings do too: some side was always missing, and they ran without a break.
 - **Reading the changes in the look** took 8.8% of a starved deciding thread, because the rows had left the cache just when the replica was behind. Reading them between records takes the 4.7% above. The two runs were of different workloads.
-- We expected the role's garbage to explain the risk replicas' full collections of 80 to 400 ms. It makes about 13 MB a second in a crash, nearly all of it short-lived. The cause was not found.
+- We expected the role's garbage to explain the risk replicas' full collections of 80 to 400 ms. It makes about 13 MB a second in a crash, nearly all of it short-lived, and two such collections freed only 47 and 56 MB.
+  Its large arrays go straight to the old generation, so two kinds are now used again. That gain was not measured.
 
 ## What it gives up
 

@@ -10,7 +10,7 @@
 | The state, with 3 million resting orders | 815 MB. Its footprint is 2,559 MB, so it needs a heap of 6.8 GB |
 | Its snapshot | 147 MB. Writing it took 1.7 to 2.4 s, and loading it 3.2 to 4.2 s |
 
-That is about the state of `target.toml`, but for its 1,000 books and its spot balances. A whole replica's start with it was not timed.
+Loading has no hot spot. Over three fifths of it is putting the orders back on their books and in their accounts' indexes. That is about the state of `target.toml`, but for its 1,000 books and its spot balances. A whole replica's start with it was not timed.
 
 ## A withdrawal stopped the venue for 110 ms
 

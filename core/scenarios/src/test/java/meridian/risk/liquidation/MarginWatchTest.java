@@ -36,7 +36,7 @@ class MarginWatchTest implements Proposer {
     private final Holdings holdings = new Holdings(this::onChanged, liquidated -> {});
     private final MarginWatch watch =
             new MarginWatch(holdings, distress -> found.add(distress.accountId()), found::remove, 0);
-    private final NewsFeed feed = new NewsFeed(this, () -> (instrumentId, sign) -> 0, watch::onNews, 0);
+    private final NewsFeed feed = new NewsFeed(this, wanted -> {}, watch::onNews, 0);
     private long nowNanos;
 
     static IntStream seeds() {

@@ -36,6 +36,9 @@ final class DeleveragingQueues {
     // The sides of the pass in hand.
     private final Queue<BookSide> unsorted = new ArrayDeque<>();
     private final ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
+    /** Kept while their sides' rankings are, since large arrays are collected only by stopping the replica. */
+    private final Map<BookSide, ScoredHolders> scratch = new HashMap<>();
+
     private int nextAccountId;
     private long passAtNanos;
     private long restNanos;
@@ -89,14 +92,16 @@ final class DeleveragingQueues {
 
     private void beginPass(long nowNanos) {
         finished.values().removeIf(kept -> nowNanos - kept.madeAtNanos() > KEEP_NANOS);
+        scratch.keySet().retainAll(finished.keySet());
         passAtNanos = nowNanos;
         anyIsMissing = false;
         restNanos = 0;
         nextAccountId = 1;
         for (BookSide side : wantedSinceNanos.keySet()) {
             unsorted.add(side);
-            scored[side.index()] = new ScoredHolders(
-                    holdings.perpetual(side.instrumentId()).side(side.sign()).holders());
+            int holders =
+                    holdings.perpetual(side.instrumentId()).side(side.sign()).holders();
+            scored[side.index()] = scratch.computeIfAbsent(side, any -> new ScoredHolders(holders));
         }
     }
 

@@ -79,7 +79,7 @@ public final class Liquidator {
         watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, nowNanos);
         takers = new Takers(holdings, account -> urgent.holds(account) || others.holds(account), this::awaitTurn);
-        feed = new NewsFeed(proposer, takers::wanted, this::onNews, nowNanos);
+        feed = new NewsFeed(proposer, takers::writeWanted, this::onNews, nowNanos);
         stepAtNanos = nowNanos;
         calledRollNanos = nowNanos;
         currentAtNanos = nowNanos;

@@ -19,6 +19,9 @@ final class News implements MarginVisitor {
     /** Empty unless they were asked for. */
     List<PerpetualView> perpetuals;
 
+    /** On its way to the core it asks how deep the books are, by {@link BookSide}. An array this long would not be collected young. */
+    final long[] wanted = new long[BookSide.COUNT];
+
     boolean complete;
     long sequence;
     long timeNanos;

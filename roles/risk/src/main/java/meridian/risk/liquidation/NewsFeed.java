@@ -5,10 +5,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.core.view.MarginReader;
-import meridian.core.view.MarginReader.Wanted;
 
 /**
  * All that the liquidator asks of the core's thread: a look that collects what has changed, and reads the prices.
@@ -25,7 +23,7 @@ final class NewsFeed {
     private static final int MOST_UNANSWERED = 32;
 
     private final Proposer proposer;
-    private final Supplier<Wanted> wanted;
+    private final Consumer<long[]> wanted;
     private final Consumer<News> listener;
     private final Deque<News> spares = new ArrayDeque<>();
     // Only the core's thread touches these two.
@@ -38,7 +36,7 @@ final class NewsFeed {
     private boolean hurries;
     private boolean busy;
 
-    NewsFeed(Proposer proposer, Supplier<Wanted> wanted, Consumer<News> listener, long nowNanos) {
+    NewsFeed(Proposer proposer, Consumer<long[]> wanted, Consumer<News> listener, long nowNanos) {
         this.proposer = proposer;
         this.wanted = wanted;
         this.listener = listener;
@@ -52,8 +50,8 @@ final class NewsFeed {
             pricedAtNanos = withPrices ? nowNanos : pricedAtNanos;
             unanswered++;
             News news = spares.isEmpty() ? new News() : spares.pop();
-            Wanted depths = withPrices ? wanted.get() : null;
-            proposer.ask(core -> read(core, news, depths), read -> onRead(read, withPrices ? sincePricesNanos : 0));
+            wanted.accept(news.wanted);
+            proposer.ask(core -> read(core, news, withPrices), read -> onRead(read, withPrices ? sincePricesNanos : 0));
         }
     }
 
@@ -62,8 +60,7 @@ final class NewsFeed {
         return hurries ? 0 : pricedAtNanos + (busy ? PRICES_NANOS : QUIET_NANOS) - nowNanos;
     }
 
-    /** @param depths null for no prices */
-    private News read(Core core, News empty, Wanted depths) {
+    private News read(Core core, News empty, boolean withPrices) {
         if (reader == null || !reader.reads(core)) {
             filling = new News();
             reader = core.followMargins(filling);
@@ -71,7 +68,8 @@ final class NewsFeed {
         News news = filling;
         filling = empty;
         news.complete = reader.passTo(empty, UNHEARD_PER_LOOK);
-        news.perpetuals = depths == null ? List.of() : reader.perpetuals(depths);
+        news.perpetuals =
+                withPrices ? reader.perpetuals((id, sign) -> empty.wanted[BookSide.index(id, sign)]) : List.of();
         news.sequence = core.sequence();
         news.timeNanos = core.timeNanos();
         news.accounts = core.accounts();

@@ -34,6 +34,7 @@ final class ScoredHolders {
         count++;
     }
 
+    /** It is empty afterwards. */
     Ranking rank(BookSide side, Holdings holdings) {
         Arrays.sort(keys, 0, count);
         int[] idsByScore = new int[count];
@@ -46,6 +47,7 @@ final class ScoredHolders {
         Arrays.sort(keys, 0, count);
         int[] placesBySize = new int[count];
         Arrays.setAll(placesBySize, rank -> (int) (keys[rank] & ID_MASK));
+        count = 0;
         return new Ranking(side, holdings, idsByScore, sizesByScore, placesBySize);
     }
 

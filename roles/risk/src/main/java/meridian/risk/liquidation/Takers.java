@@ -1,6 +1,7 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import meridian.core.view.MarginReader;
 import meridian.risk.liquidation.Holdings.Position;
 
 /**
@@ -69,14 +69,10 @@ final class Takers {
         waiters++;
     }
 
-    /** It is safe to hand to a look. */
-    MarginReader.Wanted wanted() {
-        if (demands.isEmpty()) {
-            return (instrumentId, sign) -> 0;
-        }
-        long[] wanted = new long[BookSide.COUNT];
-        demands.forEach((side, demand) -> wanted[side.index()] = demand.wanted);
-        return (instrumentId, sign) -> wanted[BookSide.index(instrumentId, sign)];
+    /** Fills an array with a place for each {@link BookSide}. */
+    void writeWanted(long[] bySide) {
+        Arrays.fill(bySide, 0);
+        demands.forEach((side, demand) -> bySide[side.index()] = demand.wanted);
     }
 
     void onPrices(long nowNanos, int accountsInDistress) {
