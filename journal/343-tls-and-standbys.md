@@ -14,6 +14,8 @@ A record layer of our own could keep a connection's keys in one cache line. We d
 
 **The goal is still missed.** Before the second change, a third of `failover.toml` with TLS took 1.39 times the processor time, in one profiled run beside one plain one. It failed with 13,495 late outcomes, and the load was itself 5 to 12 s late on a full machine.
 Handshakes took 1.8 processors throughout, because 60,000 sessions were opening standbys, for which five front ends have room only in part.
+After both changes, one pair of runs with 8,000 quiet sessions at 35,000 a second took 147 and 162 µs a request, which is 1.10 times. Desks took 29 and 37 µs, and the load 21 and 29, which filled its one thread and made it 3 s late.
+At that rate the venue's fixed costs are a larger part, so this does not show the goal.
 
 **Standbys stay.** Without them, the 12,000 sessions of a lost front end need 4.5 s of processor time at the best figures above, at the worst moment, from a machine with three processors idle. That is most of the 2 s before any login or resend.
 They are 84 lines. Scouts stay for the reason in [291](291-storms-of-connections.md), which has nothing to do with TLS.
