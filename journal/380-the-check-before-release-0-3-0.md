@@ -9,3 +9,40 @@ Meanwhile the core's storage, the replica, the front ends and consensus were bei
 
 `roles/history/measure` prints only the benchmark's last line and deletes its log, so that run cannot be examined. The same scene was made again: 8,000 sessions at 120,000 requests a second
 on six processors. It shed 55%, and had 62,368 violations. Every one was a late outcome, and the worst took 11.7 s. No request was unanswered, no answer was wrong, and `reconcile` found no difference.
+
+## What the outsider learned
+
+| New | What it checks | Why this way |
+|---|---|---|
+| `closes=1` | No protected close is shed, no reduce-only order opens a position, and `WouldNotReduce` is exact | A close counts as protected if its sender had fewer than 16 unanswered when it sent it. The front end cannot have had more |
+| `shed-early`, `wrong-deadline` | The least wait was 90 ms, and is now half a second, or a second for a session that keeps its window. Deadlines are now checked on perpetuals too | The first form gave every such session a second, and failed 38 times at 779 ms. A notice can still be on its way, so an order sent over 250 ms after the shed one now halves the limit. The desk had also taken its own stall for the session's fault, which 1dfc256f mends |
+| `sql` | Every row of `fills` equals a fill that a trader was told, and `reconcile` agrees | `reconcile` compares only sums, and with the venue's own core |
+| `poison` | The model holds across a halt and a mended binary | It compiles a throw into a copy of the build, so the product needs no hook |
+| `backups` | Every response and report is read back after all disks are lost | The front ends stop first. The restore may then lose nothing that was heard, and the model needs no excuse |
+| Drills | Lost history, pages, the web API and a migration | These need other people's programs and the released library, and no load |
+
+The last check migrated under the released outsider, with changes that were not kept. The drill that replaces it is weaker, since it has no model, no power cut and no TLS, but anybody can run it again.
+
+## What it found
+
+No run lost what was acknowledged, or gave a wrong answer, other than the first row, which was known.
+
+| What a user saw | Since |
+|---|---|
+| A subscriber that named no timeline resumed silently across a restore, once the venue had passed its number ([U21](bugs/U21-a-nameless-client-resumed-across-a-loss.md)). The other seven kinds of reader were told the cause | Mended, and the drill passes |
+| With no risk replica, `meridian order` failed, even to close ([U30](bugs/U30-no-command-worked-without-a-risk-replica.md)) | Mended |
+| `trade.py` ended with a traceback on a line such as `Buy 1 5000000 1000000` | Mended |
+| A password in quotes or before a comment gave "a value is too long for its field", and a no-break space in a TOML file gave "Unknown token" | Mended. Of 120 variants of five typed files, none was misread silently |
+| After an `override` that lost nothing, a client of release 0.2.0 needs a new password to go on resuming. The runbook said that nothing had to be settled | The runbook says so |
+| A subscription to the web API during an interruption is refused, and the socket stays open. The manual did not say so | It does. ccxt subscribes again |
+
+Most failed runs were the check's own mistakes, and [381](381-runs-before-release-0-3-0.md) says which. One is a bug of the outsider that a container would have met: as process 1 it took itself to be inside its namespaces.
+
+## Changed tests
+
+Every line that was removed or altered in a test, the harness or `.ci` since 0cf14c33 was read. None claims less of the venue, with these remarks.
+
+- `RiskBehindTest` failed with both snapshotters paused, because a burst outran the simulated gateway's few kilobytes of output. It now has the largest `recent_output_mb`. That is a real limit, so `guarantees.md` states it.
+- `SegmentFileTest` allows 256 KB of zeros after a segment that has outgrown its blank, where it allowed 4 KB.
+- From 200,000 requests a second, each thread of the benchmark's load now sends once a millisecond. That can make the traffic cheaper for the venue. The wait counts as latency.
+- Two that the last check found weaker have their first form again: `BoundedWaitTest.windowsCostTheVenueNoOrders`, and `WarmUpTest` in the timed checks.
