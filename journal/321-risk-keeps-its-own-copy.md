@@ -42,8 +42,9 @@ The copy has a price in a calm market. In the seconds of `twice-the-peak.toml` b
 - **The drift first added up each look's largest move.** The workloads price a twenty-fifth of the books every 20 ms, so it ran 25 times too fast, and judging was nearly half of the role's time. It now has laps, as the core's has.
   Accounts near a line are then due in every pass, so a pass rests in proportion to its work. Rankings do too: some side was always missing, and they ran without a break.
 - **Reading the changes in the look** took 8.8% of a starved deciding thread, because the rows had left the cache just when the replica was behind. Reading them between records takes the 4.7% above. The two runs were of different workloads.
-- We expected the role's garbage to explain the risk replicas' full collections of 80 to 400 ms. It makes about 13 MB a second in a crash, nearly all of it short-lived, and two such collections freed only 47 and 56 MB.
-  Its large arrays go straight to the old generation, so two kinds are now used again. That gain was not measured.
+- **We first judged the role's garbage harmless,** at 13 MB a second in `twice-the-peak.toml`. That was without the replicas' alignment of 64 bytes, and with few positions to an account. In the whole of `crash.toml`, young collections then stopped
+  a risk replica for 10 to 47 ms, five times a second. Margins, positions, rankings and the views of books are now used again. In 13 s of `cascade.toml`, two roles made 231 MB where they had made 774, with the same chain.
+  Two full collections of about 100 ms freed only 47 and 56 MB, so those probably have another cause.
 
 ## What it gives up
 

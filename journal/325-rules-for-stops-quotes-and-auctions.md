@@ -160,7 +160,7 @@ If the new tick does not divide the old, the book begins a **sweep**, which visi
 `AmendAccount` sets `maxOpenOrders` and `maxIcebergs`, and `AmendSession` sets `ordersPerSecond`, `burst`, `firmBps` and cancel-on-disconnect. Each has the checks that those had at opening, after [UnknownAccount] or [UnknownSession].
 Neither cancels anything. Orders keep their reserved marks, and a session's `due` becomes at most now.
 
-`amend-instrument --dry-run` asks a risk replica, which has [a copy of every margin](321-risk-keeps-its-own-copy.md), for the accounts that the new rates would put below maintenance. That is a query, and no rule.
+`amend-instrument --dry-run` asks a risk replica, which has [a copy of every margin](321-risk-keeps-its-own-copy.md), for the accounts that the new rates would put below maintenance. That is a query, and no rule. `MarginReader` reads a perpetual's terms once, so it must learn to read them again.
 
 ## 4. For market makers
 

@@ -39,6 +39,7 @@ public final class MarginReader {
     private final Account account;
     private final Position position;
     private final Order order;
+    private final PerpetualView[] views = new PerpetualView[ExchangeView.MAX_INSTRUMENT_ID + 1];
     private MarginVisitor visitor;
     /** How many more changes that visitor may be given. */
     private int room = MOST_PER_VISITOR;
@@ -73,22 +74,38 @@ public final class MarginReader {
     }
 
     public List<PerpetualView> perpetuals(Wanted wanted) {
-        List<PerpetualView> perpetuals = new ArrayList<>();
+        List<PerpetualView> perpetuals = new ArrayList<>(state.instruments.highestRow());
         long nowNanos = state.venue.checked().lastTimeNanos();
         for (int id = 1; id <= state.instruments.highestRow(); id++) {
             Instrument book = state.instruments.find(id);
             if (book != null && book.isPerpetual()) {
-                perpetuals.add(new PerpetualView(
-                        id,
-                        book.markPrice(),
-                        book.fundingIndex(),
-                        terms(book),
-                        side(book, 1, wanted, nowNanos),
-                        side(book, -1, wanted, nowNanos),
-                        book.openInterest()));
+                views[id] = view(book, views[id], wanted, nowNanos);
+                perpetuals.add(views[id]);
             }
         }
         return perpetuals;
+    }
+
+    /** Most are as they were, and garbage stops the core's thread too. No record changes the terms. */
+    private PerpetualView view(Instrument book, PerpetualView last, Wanted wanted, long nowNanos) {
+        PerpetualView.Side longs = side(book, 1, last, wanted, nowNanos);
+        PerpetualView.Side shorts = side(book, -1, last, wanted, nowNanos);
+        boolean same = last != null
+                && last.mark() == book.markPrice()
+                && last.fundingIndex() == book.fundingIndex()
+                && last.openInterest() == book.openInterest()
+                && last.longs().equals(longs)
+                && last.shorts().equals(shorts);
+        return same
+                ? last
+                : new PerpetualView(
+                        book.id(),
+                        book.markPrice(),
+                        book.fundingIndex(),
+                        last == null ? terms(book) : last.terms(),
+                        longs,
+                        shorts,
+                        book.openInterest());
     }
 
     private static PerpetualView.Terms terms(Instrument perpetual) {
@@ -102,11 +119,14 @@ public final class MarginReader {
                 perpetual.liquidationFeeBps());
     }
 
-    private PerpetualView.Side side(Instrument perpetual, int sign, Wanted wanted, long nowNanos) {
-        return new PerpetualView.Side(
-                state.positions.holders.count(perpetual.id(), sign),
-                state.storage.diskLevel() != DiskLevel.Full && perpetual.allowsLiquidating(sign, nowNanos),
-                depth(perpetual, sign, wanted.quantity(perpetual.id(), sign)));
+    private PerpetualView.Side side(Instrument perpetual, int sign, PerpetualView last, Wanted wanted, long nowNanos) {
+        int holders = state.positions.holders.count(perpetual.id(), sign);
+        boolean allowed = state.storage.diskLevel() != DiskLevel.Full && perpetual.allowsLiquidating(sign, nowNanos);
+        long depth = depth(perpetual, sign, wanted.quantity(perpetual.id(), sign));
+        PerpetualView.Side was = last == null ? null : last.side(sign);
+        return was != null && was.holders() == holders && was.mayBeLiquidated() == allowed && was.depth() == depth
+                ? was
+                : new PerpetualView.Side(holders, allowed, depth);
     }
 
     /** A side with too many orders to count is taken to have enough. */

@@ -111,8 +111,8 @@ class MarginWatchTest implements Proposer {
 
     private void expectCopied(int accountId) {
         AccountView account = core.account(accountId);
-        Holdings.Margin copy = holdings.margin(accountId);
-        assertThat(List.of(copy.equity(), copy.maintenance(), copy.gross(), holdings.initialMargin(accountId)))
+        Margin copy = holdings.margin(accountId);
+        assertThat(List.of(copy.equity, copy.maintenance, copy.gross, holdings.initialMargin(accountId)))
                 .as("account %d at record %d", accountId, core.sequence())
                 .isEqualTo(List.of(
                         account.margin().equity(),

@@ -1,17 +1,22 @@
 package meridian.risk.liquidation;
 
+import java.util.stream.IntStream;
 import meridian.core.Core;
 
 /** The longs (1) or the shorts (-1) of a perpetual. */
 record BookSide(int instrumentId, int sign) {
     static final int COUNT = 2 * (Core.MAX_INSTRUMENT_ID + 1);
 
-    static BookSide of(Holdings.Position position) {
-        return new BookSide(position.instrumentId(), Long.signum(position.size()));
+    private static final BookSide[] ALL = IntStream.range(0, COUNT)
+            .mapToObj(index -> new BookSide(index / 2, 2 * (index % 2) - 1))
+            .toArray(BookSide[]::new);
+
+    static BookSide of(Position position) {
+        return ALL[index(position.instrumentId(), position.size())];
     }
 
-    static BookSide opposing(Holdings.Position position) {
-        return new BookSide(position.instrumentId(), -Long.signum(position.size()));
+    static BookSide opposing(Position position) {
+        return ALL[index(position.instrumentId(), -position.size())];
     }
 
     static int index(int instrumentId, long sign) {

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import meridian.risk.liquidation.Holdings.Position;
 
 /**
  * A {@link Ranking} takes a pass over every position, so it is made only on demand, in steps, and in one pass with all others that
@@ -36,7 +35,7 @@ final class DeleveragingQueues {
     // The sides of the pass in hand.
     private final Queue<BookSide> unsorted = new ArrayDeque<>();
     private final ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
-    /** Kept while their sides' rankings are, since large arrays are collected only by stopping the replica. */
+    /** Kept while their sides' rankings are, since collecting so many arrays would stop the replica. */
     private final Map<BookSide, ScoredHolders> scratch = new HashMap<>();
 
     private int nextAccountId;

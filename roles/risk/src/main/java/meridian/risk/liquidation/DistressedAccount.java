@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.core.trading.Liquidations;
-import meridian.risk.liquidation.Holdings.Position;
 
 /**
  * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest
@@ -96,9 +95,9 @@ final class DistressedAccount {
     List<Proposal> review(Distress distress, int enoughMessages, int accountsInDistress, long nowNanos) {
         restsForOrders = false;
         noteProgress(nowNanos);
-        List<Position> held = holdings.positions(id);
-        held.sort(LARGEST_FIRST);
-        List<Position> positions = new ArrayList<>(held);
+        List<Position> positions = holdings.positions(id);
+        positions.sort(LARGEST_FIRST);
+        Position largest = largestThatMayGo(positions);
         positions.removeIf(position -> !canClose(distress, position, nowNanos));
         Position next = nextPosition(positions);
         // An account with an open order gets no rest. Without a new round, none of its positions would be named again.
@@ -115,8 +114,8 @@ final class DistressedAccount {
                     : propose(distress, next, positions, enoughMessages, nowNanos);
             return last;
         }
-        if (tried.isEmpty()) {
-            awaitOrders(distress, held);
+        if (tried.isEmpty() && largest != null) {
+            awaitOrders(distress, largest);
         }
         dueAtNanos = nowNanos + nextRestNanos(distress, accountsInDistress);
         startRound();
@@ -131,22 +130,26 @@ final class DistressedAccount {
         last = List.of();
     }
 
-    private void awaitOrders(Distress distress, List<Position> largestFirst) {
-        for (Position position : largestFirst) {
-            if (position.side().mayBeLiquidated()) {
-                if (!waitsAtBook) {
-                    takers.await(this, position, likelyToClose(distress, position));
-                }
-                restsForOrders = waitsAtBook = true;
-                return;
+    private static Position largestThatMayGo(List<Position> largestFirst) {
+        for (int place = 0; place < largestFirst.size(); place++) {
+            if (largestFirst.get(place).side().mayBeLiquidated()) {
+                return largestFirst.get(place);
             }
         }
+        return null;
+    }
+
+    private void awaitOrders(Distress distress, Position position) {
+        if (!waitsAtBook) {
+            takers.await(this, position, likelyToClose(distress, position));
+        }
+        restsForOrders = waitsAtBook = true;
     }
 
     /** The core goes a quarter of the way to initial margin, and closes enough to pay the penalty too. */
     private long likelyToClose(Distress distress, Position position) {
         double penaltyRate = position.perpetual().terms().liquidationFeeBps() / 1e4;
-        double wantedMargin = 0.75 * distress.margin().maintenance() + 0.25 * holdings.initialMargin(id);
+        double wantedMargin = 0.75 * distress.margin().maintenance + 0.25 * holdings.initialMargin(id);
         double share = distress.shareToClose(position.value(), wantedMargin, penaltyRate);
         return (long) Math.ceil(Math.abs(position.size()) * share);
     }
@@ -184,8 +187,8 @@ final class DistressedAccount {
             tried.set(next.instrumentId());
             messages += proposal.messages();
             value += next.value();
-            boolean tooLittle = distress.urgent()
-                    && distress.shareToClose(value, distress.margin().maintenance() / 2.0, 0) == 1;
+            boolean tooLittle =
+                    distress.urgent() && distress.shareToClose(value, distress.margin().maintenance / 2.0, 0) == 1;
             next = tooLittle && messages < enoughMessages ? nextPosition(positions) : null;
         }
         return proposals;
@@ -215,7 +218,7 @@ final class DistressedAccount {
             return NOBODY;
         }
         // The core deleverages only below half of maintenance.
-        long maintenance = distress.margin().maintenance();
+        long maintenance = distress.margin().maintenance;
         long size = Math.abs(position.size());
         long least = (long) Math.ceil(size * distress.shareToClose(position.value(), maintenance / 2.0, 0));
         Ranking ranking = deleveraging.against(position, nowNanos);

@@ -10,31 +10,11 @@ import meridian.core.view.PerpetualView;
 
 /** The role's own copy of every account's cash and positions, and of the prices. Its figures are exactly the core's. */
 final class Holdings implements MarginVisitor {
-    /** @param value at the mark, and at least 1 */
-    record Position(PerpetualView perpetual, long size, long value) {
-        int instrumentId() {
-            return perpetual.id();
-        }
-
-        PerpetualView.Side side() {
-            return perpetual.side(size);
-        }
-    }
-
-    /** @param positions those that have only orders included */
-    record Margin(long equity, long maintenance, long gross, int positions) {
-        boolean isInDistress() {
-            return equity < maintenance;
-        }
-
-        /** Below half of maintenance it may be deleveraged, and could soon cost the fund money. */
-        boolean isUrgent() {
-            return equity < (maintenance + positions + 1) / 2;
-        }
-    }
-
     private final PerpetualView[] perpetuals = new PerpetualView[Core.MAX_INSTRUMENT_ID + 1];
     private final Positions positions = new Positions();
+    private final Margin margin = new Margin();
+    private final List<Position> sparePositions = new ArrayList<>();
+    private final List<Position> held = new ArrayList<>();
     private final IntConsumer onChanged;
     private final IntConsumer onLiquidated;
     /** Two words for each account ID: its cash, and twice its count of liquidations, plus one if it has orders. */
@@ -114,6 +94,7 @@ final class Holdings implements MarginVisitor {
         return index < 0 ? 0 : positions.size(index);
     }
 
+    /** Valid until the next call to this class. */
     Margin margin(int accountId) {
         long equity = accounts[2 * accountId];
         long maintenance = 0;
@@ -129,7 +110,11 @@ final class Holdings implements MarginVisitor {
                 }
             }
         }
-        return new Margin(equity, maintenance, gross, count);
+        margin.equity = equity;
+        margin.maintenance = maintenance;
+        margin.gross = gross;
+        margin.positions = count;
+        return margin;
     }
 
     long initialMargin(int accountId) {
@@ -141,14 +126,18 @@ final class Holdings implements MarginVisitor {
         return initial;
     }
 
+    /** The list and its positions are valid until the next such call. */
     List<Position> positions(int accountId) {
         int count = positions.moveTo(accountId);
-        List<Position> held = new ArrayList<>(count);
+        held.clear();
+        while (sparePositions.size() < count) {
+            sparePositions.add(new Position());
+        }
         for (int index = 0; index < count; index++) {
             PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
             long size = positions.size(index);
             if (perpetual != null && size != 0) {
-                held.add(new Position(perpetual, size, Math.max(1, perpetual.value(Math.abs(size)))));
+                held.add(sparePositions.get(index).set(perpetual, size));
             }
         }
         return held;
@@ -157,18 +146,19 @@ final class Holdings implements MarginVisitor {
     /** Scores those of the account's positions that are on a side which is being ranked. Returns how many it has in all. */
     int score(int accountId, ScoredHolders[] bySide) {
         int count = positions.moveTo(accountId);
-        Margin margin = null;
+        boolean added = false;
         for (int index = 0; index < count; index++) {
             PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
             long size = positions.size(index);
             ScoredHolders holders = size == 0 ? null : bySide[BookSide.index(positions.instrumentId(index), size)];
             if (holders != null) {
-                margin = margin == null ? margin(accountId) : margin;
+                Margin owner = added ? margin : margin(accountId);
+                added = true;
                 double cost = Math.abs((double) positions.cost(index));
                 holders.add(
                         accountId,
-                        Ranking.score((double) unrealised(perpetual, index), cost, (double) margin.gross(), (double)
-                                margin.equity()),
+                        Ranking.score((double) unrealised(perpetual, index), cost, (double) owner.gross, (double)
+                                margin.equity),
                         Math.abs(size));
             }
         }

@@ -105,9 +105,9 @@ final class MarginWatch {
 
     /** For an account that has been found in distress. Returns null if it has recovered, and tells no listener. */
     Distress judgeNow(int accountId) {
-        Holdings.Margin margin = holdings.margin(accountId);
+        Margin margin = holdings.margin(accountId);
         note(accountId, margin);
-        return margin.isInDistress() ? new Distress(accountId, margin) : null;
+        return margin.isInDistress() ? new Distress(accountId, margin.copy()) : null;
     }
 
     /** The venue time of the newest state that a whole pass has gone over, or 0. */
@@ -146,32 +146,33 @@ final class MarginWatch {
 
     /** Distress is told again only if the account has changed, or has become urgent. */
     private int judge(int accountId) {
-        Holdings.Margin margin = holdings.margin(accountId);
+        Margin margin = holdings.margin(accountId);
+        int rows = 1 + margin.positions;
         boolean wasDistressed = distressed.get(accountId);
         boolean isNews = !wasDistressed || limits[accountId] < 0 || (margin.isUrgent() && !urgent.get(accountId));
         note(accountId, margin);
         if (margin.isInDistress() && isNews) {
-            onDistress.accept(new Distress(accountId, margin));
+            onDistress.accept(new Distress(accountId, margin.copy()));
         } else if (wasDistressed && !margin.isInDistress()) {
             onRecovered.accept(accountId);
         }
-        return 1 + margin.positions();
+        return rows;
     }
 
-    private void note(int accountId, Holdings.Margin margin) {
+    private void note(int accountId, Margin margin) {
         distressed.set(accountId, margin.isInDistress());
         urgent.set(accountId, margin.isUrgent());
-        limits[accountId] = margin.positions() == 0 ? Double.POSITIVE_INFINITY : drift.lap() + reach(margin);
+        limits[accountId] = margin.positions == 0 ? Double.POSITIVE_INFINITY : drift.lap() + reach(margin);
         groupLimits[accountId / GROUP] = Math.min(groupLimits[accountId / GROUP], limits[accountId]);
     }
 
     /** The share that it returns for a distance {@code r} is {@code r / (1 + r)}, which is under {@code ln(1 + r)}. */
-    private static double reach(Holdings.Margin margin) {
-        double equity = (double) margin.equity();
-        double maintenance = (double) margin.maintenance();
+    private static double reach(Margin margin) {
+        double equity = (double) margin.equity;
+        double maintenance = (double) margin.maintenance;
         double nearest = Math.min(Math.abs(equity - maintenance), Math.abs(equity - maintenance / 2));
-        double distance = Math.max(0, TRUSTED_SHARE * nearest - (double) ROUNDING_ATOMS * margin.positions());
-        return distance / (1 + distance + (double) margin.gross() + maintenance);
+        double distance = Math.max(0, TRUSTED_SHARE * nearest - (double) ROUNDING_ATOMS * margin.positions);
+        return distance / (1 + distance + (double) margin.gross + maintenance);
     }
 
     private void makeRoom() {

@@ -18,27 +18,47 @@ final class Ranking {
     private final BookSide side;
     private final Holdings holdings;
     // By place in the order of score.
-    private final int[] accountIds;
-    private final long[] left;
-    private final int[] namedIn;
+    private int[] accountIds = new int[0];
+    private long[] left = new long[0];
+    private int[] namedIn = new int[0];
     /** Those places, the largest holder first. */
-    private final int[] bySize;
+    private int[] bySize = new int[0];
+
+    private int holders;
     // In each order, none before this has anything left.
     private int firstByScore;
     private int firstBySize;
     private int takes;
 
-    Ranking(BookSide side, Holdings holdings, int[] accountIds, long[] sizes, int[] bySize) {
+    Ranking(BookSide side, Holdings holdings) {
         this.side = side;
         this.holdings = holdings;
-        this.accountIds = accountIds;
-        this.bySize = bySize;
-        left = sizes;
-        namedIn = new int[sizes.length];
+    }
+
+    /** Begins again with so many holders, each of whom must then be {@link #place}d. It keeps its arrays if they are long enough. */
+    void restart(int newHolders) {
+        if (newHolders > accountIds.length) {
+            int length = newHolders + newHolders / 4;
+            accountIds = new int[length];
+            left = new long[length];
+            namedIn = new int[length];
+            bySize = new int[length];
+        }
+        holders = newHolders;
+        firstByScore = firstBySize = 0;
+    }
+
+    void place(int place, int accountId, long size) {
+        accountIds[place] = accountId;
+        left[place] = size;
+    }
+
+    void placeBySize(int rank, int place) {
+        bySize[rank] = place;
     }
 
     int holders() {
-        return accountIds.length;
+        return holders;
     }
 
     /** Return times leverage. A loss is divided by leverage instead, so that more leverage always ranks earlier. */
@@ -53,10 +73,10 @@ final class Ranking {
 
     /** Whether all that its holders had has been handed out, or has moved to accounts that it does not know. */
     boolean isSpent() {
-        while (firstBySize < bySize.length && left[bySize[firstBySize]] == 0) {
+        while (firstBySize < holders && left[bySize[firstBySize]] == 0) {
             firstBySize++;
         }
-        return firstBySize == bySize.length;
+        return firstBySize == holders;
     }
 
     /**
@@ -66,15 +86,15 @@ final class Ranking {
      * @param fillInOrder if not, the rest of the last message is left free
      */
     int[] take(long size, long least, long most, boolean fillInOrder) {
-        while (firstByScore < left.length && left[firstByScore] == 0) {
+        while (firstByScore < holders && left[firstByScore] == 0) {
             firstByScore++;
         }
         Names names = new Names(least, most, fillInOrder);
-        int end = Math.min(left.length, firstByScore + MOST_PASSED_OVER);
+        int end = Math.min(holders, firstByScore + MOST_PASSED_OVER);
         for (int place = firstByScore; place < end && !names.areEnough(); place++) {
             names.offer(place, size / SMALLEST_SHARE);
         }
-        end = Math.min(left.length, firstBySize + MOST_PASSED_OVER);
+        end = Math.min(holders, firstBySize + MOST_PASSED_OVER);
         for (int rank = firstBySize; rank < end && !names.areEnough(); rank++) {
             names.offer(bySize[rank], 0);
         }

@@ -100,6 +100,6 @@ final class ReviewQueue {
     }
 
     private static int classOf(Distress distress) {
-        return (Long.SIZE - Long.numberOfLeadingZeros(distress.margin().maintenance())) / 2;
+        return (Long.SIZE - Long.numberOfLeadingZeros(distress.margin().maintenance)) / 2;
     }
 }

@@ -14,9 +14,10 @@ final class ScoredHolders {
     private int[] accountIds;
     private long[] sizes;
     private int count;
+    private Ranking ranking;
 
     ScoredHolders(int expected) {
-        keys = new long[expected + 1];
+        keys = new long[expected + expected / 4 + 1];
         accountIds = new int[keys.length];
         sizes = new long[keys.length];
     }
@@ -34,21 +35,22 @@ final class ScoredHolders {
         count++;
     }
 
-    /** It is empty afterwards. */
+    /** It is empty afterwards. The last ranking that it made is made anew, and so lost. */
     Ranking rank(BookSide side, Holdings holdings) {
+        ranking = ranking == null ? new Ranking(side, holdings) : ranking;
+        ranking.restart(count);
         Arrays.sort(keys, 0, count);
-        int[] idsByScore = new int[count];
-        long[] sizesByScore = new long[count];
         for (int place = 0; place < count; place++) {
-            idsByScore[place] = accountIds[(int) (keys[place] & ID_MASK)];
-            sizesByScore[place] = sizes[(int) (keys[place] & ID_MASK)];
-            keys[place] = highestFirst(sizesByScore[place], place);
+            int added = (int) (keys[place] & ID_MASK);
+            ranking.place(place, accountIds[added], sizes[added]);
+            keys[place] = highestFirst(sizes[added], place);
         }
         Arrays.sort(keys, 0, count);
-        int[] placesBySize = new int[count];
-        Arrays.setAll(placesBySize, rank -> (int) (keys[rank] & ID_MASK));
+        for (int rank = 0; rank < count; rank++) {
+            ranking.placeBySize(rank, (int) (keys[rank] & ID_MASK));
+        }
         count = 0;
-        return new Ranking(side, holdings, idsByScore, sizesByScore, placesBySize);
+        return ranking;
     }
 
     private static long highestFirst(long value, int tieBreaker) {

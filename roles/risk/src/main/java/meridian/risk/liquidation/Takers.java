@@ -9,7 +9,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import meridian.risk.liquidation.Holdings.Position;
 
 /**
  * Shares out the orders that rest near each mark among the accounts in distress. In a crash a book is emptied and refilled many times a
