@@ -24,3 +24,6 @@ In the runs that passed, p99 was back to its usual figure within two seconds.
 
 **A full link to the clients is not handled** ([O36](bugs/O36-a-full-link-that-drops-packets.md)). No desk can see it, so only the clients' windows act, and they learn of it a whole queue too late. Shorter timeouts in TCP gained nothing: the drops were at the sender's own queue,
 where TCP already tries again twice a second, and three in five of those tries were dropped too.
+
+**`flood.toml`** ran once at ee14f98d, at full size on 32 processors. It passed, with 577,000 of 600,000 a second executed and a longest wait of 1.18 s, where [290](290-one-rule-of-admission.md) had 353,000 to 428,000.
+That gain belongs to every change in between, and the machines differed. One run does not close [P22](bugs/P22-late-at-the-start-of-a-flood.md), which showed in one of three, although [O37](bugs/O37-long-round-trips-starved-the-venue.md) is a likely cause of it.
