@@ -19,11 +19,6 @@ public final class Books {
         this.level = new Level(levels);
     }
 
-    /** Whether an order on this side at this price would meet a resting one. */
-    public boolean crosses(Instrument instrument, Side side, long price) {
-        return instrument.side(side).crosses(price);
-    }
-
     /** The order with the highest priority, or {@code NONE}. */
     public int first(BookSide side) {
         return firstAt(side.bestLevel());

@@ -328,8 +328,10 @@ public final class Instrument extends Cursor {
     }
 
     public void setReferencePrice(long price) {
-        set(REFERENCE_PRICE, price);
-        refresh();
+        if (price != referencePrice) { // A spot book with no index comes here for each trade.
+            set(REFERENCE_PRICE, price);
+            refresh();
+        }
     }
 
     public long indexPrice() {
@@ -410,11 +412,6 @@ public final class Instrument extends Cursor {
 
     public void addOpenInterest(long change) {
         add(OPEN_INTEREST, change);
-    }
-
-    /** Is 0 if that side is empty. */
-    public long bestPrice(Side side) {
-        return side(side).bestPrice();
     }
 
     /** Its place in the race of {@link Drift}. */

@@ -33,15 +33,6 @@ public final class Sides {
         return (1 - 2 * sells(side)) * quantity;
     }
 
-    public static long pick(Side side, long ifBuy, long ifSell) {
-        return ifBuy + sells(side) * (ifSell - ifBuy);
-    }
-
-    /** Whether an order on this side with this limit would trade at the price. */
-    public static boolean reaches(Side side, long limit, long price) {
-        return signed(side, limit - price) >= 0;
-    }
-
     /** The side as the wire has it. */
     public static int code(int sells) {
         return BUY_CODE + sells * (SELL_CODE - BUY_CODE);

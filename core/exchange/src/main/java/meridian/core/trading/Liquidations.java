@@ -205,7 +205,7 @@ public final class Liquidations {
             return;
         }
         // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
-        boolean stalled = state.books.crosses(perpetual, order.side(), order.price());
+        boolean stalled = closeout.ticket.side().crosses(order.price());
         if ((!stalled || account.countStall()) && closeout.isUrgent()) {
             deleveraging.close(closeout, counterparties);
         }

@@ -68,7 +68,7 @@ final class MarkPrices {
     /** How far beyond the index a real size could trade. It is at most a tenth of the maintenance margin. */
     private long samplePpm(Instrument perpetual) {
         long index = perpetual.indexPrice();
-        long price = impactPrice(perpetual, perpetual.bestPrice(Side.Buy) > index ? Side.Buy : Side.Sell);
+        long price = impactPrice(perpetual, perpetual.side(Side.Buy).bestPrice() > index ? Side.Buy : Side.Sell);
         long limit = Math.min(MAX_PREMIUM_PPM, 10L * perpetual.maintenanceMarginBps());
         return clamp((price - index) * MILLION / index, limit);
     }

@@ -133,7 +133,7 @@ public final class MarginReader {
     private long depth(Instrument perpetual, int sign, long wanted) {
         long mark = perpetual.markPrice();
         long limit = mark - sign * Arithmetic.bps(mark, 2L * perpetual.maintenanceMarginBps() / 5);
-        if (!state.books.crosses(perpetual, Sides.closing(sign), limit)) {
+        if (!perpetual.side(Sides.closing(sign)).crosses(limit)) {
             return 0;
         }
         long depth = 0;
