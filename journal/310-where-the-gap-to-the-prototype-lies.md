@@ -11,6 +11,8 @@
 | `crash.toml`, 13 million records | 2,155 | 597 (3.6 times) | 1,274 (1.7 times) |
 | `peak.toml`, 4 million | 997 | 313 (3.2 times) | 692 (1.4 times) |
 
+On a quiet Zen 3 machine the real command, which also wakes the second thread and counts its messages, gave 1.53 times in the crash, 1.36 at the peak and 1.34 on one book.
+
 So the prototype itself only just meets the goal for a crash, with no seals, bounds, snapshots or salt.
 
 ## What each step gained
@@ -110,7 +112,7 @@ Among a million accounts, a meeting in a sweep of 1,000 took 0.76 to 1.23 µs be
 
 ## The oracle
 
-Every timed build ended on the chain of the build before this work. `EarlierCoreTest` then ran 2a908960 beside 378f392b for 100 million generated records, and the chains agreed at each. The scenarios and the fuzzer's fixed rounds ran beside it after the first two steps, apart from `KeepingUpTest`.
+Every timed build ended on the chain of the build before this work. `EarlierCoreTest` then ran 2a908960 beside 378f392b for 100 million generated records, and the chains agreed at each. After the last step, all the scenarios and the fuzzer's fixed rounds ran beside it, and so did the 100 million again.
 
 ## What failed on the way
 
