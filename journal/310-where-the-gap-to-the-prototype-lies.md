@@ -29,6 +29,8 @@ So the prototype itself only just meets the goal for a crash, with no seals, bou
 | New pages, the splits of an index and the first makers of a liquidation read ahead | crash | 1,446 | 1,441 |
 | A sweep no longer takes orders for lapsed by their price; a ring is read from both ends | `twice-the-peak.toml`, a quarter as long | 1,719 | 1,622 |
 | The same | its first million records | 2,386 | 2,006 |
+| The same | crash | 1,405 | 1,423 |
+| The same | crash, with orders that lapse after a twentieth of the move | 1,941 | 1,586 |
 
 The last step came from counting cold lines. Makers' quotes reserve for a move of the mark, and so do not lapse, but reading ahead took them for lapsed and went on past them. As the fall began it fetched 26 lines a record, and now fetches 14.
 
