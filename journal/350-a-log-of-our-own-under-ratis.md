@@ -28,7 +28,15 @@ Ratis still keeps terms, votes and members, checks each append at a follower, an
 
 ## Result
 
-See [351](351-what-the-sequencers-cost.md).
+[The rig](../experiments/sequence-path) ran three sequencers and two relays at 300,000 requests a second, on eight processors of a machine that was busy with other work. These are four pairs, in turns, with nothing changed but the log.
+
+| | Ratis's log | Ours |
+|---|---|---|
+| Processors | 2.81, 2.91, 3.00, 2.94 | 2.36, 2.64, 2.67, 2.61 |
+| Entries a second | 1,812, 1,645, 1,681, 2,044 | 2,083, 1,820, 2,134, 1,721 |
+| p50 in ms, which the other work decides as much | 1.83, 2.04, 2.00, 1.63 | 1.51, 1.75, 1.49, 1.89 |
+
+That is 12% less, which is less than we hoped. What is left is mostly the kernel's ([351](351-what-the-sequencers-cost.md)). A takeover's part is in [352](352-failovers-and-restarts.md).
 
 ## What went wrong
 
