@@ -25,10 +25,18 @@ With [our own log](350-a-log-of-our-own-under-ratis.md), [the rig](../experiment
 The leader made an entry whenever its disk was free, and each wakes some thirty threads. [039](039-who-needs-the-next-processor.md) had made the interval a setting, which nobody set.
 `EntryPace` now fits it to the bytes of the last 100 ms: none up to about 100,000 requests a second, 0.7 ms at 300,000 and 2 ms from 600,000. A new leader starts with none.
 
-PACE
+| At 600,000 a second in the rig, three pairs in turns | No interval | Fitted |
+|---|---|---|
+| Entries a second | 1,682, 1,796, 2,047 | 547, 550, 548 |
+| Processors | 2.83, 2.72, 3.12 | 2.33, 2.55, 2.40 |
+| p50 at a relay, in ms | 2.0, 1.9, 1.6 | 2.9, 3.0, 3.3 |
+| p99 | 10.4, 9.3, 7.9 | 14.2, 10.5, 10.2 |
+| The worst wait | 21, 18, 29 | 33, 21, 21 |
+
+The machine's load average was 70 to 100, so the waits say little. Two more pairs are left out, because a full build beside them held every run under 430 entries a second or had just begun.
 
 We expected more: two thirds fewer entries save a sixth, because most of the rest goes by the record or by the batch. One pair of whole runs at 350,000 a second, on a noisy host, showed no difference in the sequencers.
-What it saves in replicas and front ends was not measured. The price is about 1 ms at the median, under a load whose goal is a p99 of 25.
+What it saves in replicas and front ends was not measured. The price is 1 to 1.7 ms at the median, under a load whose goal is a p99 of 25.
 
 ## Pauses
 
@@ -42,14 +50,15 @@ We went through what can hold up a block, by reading.
 | Compacting the log ran on the log's thread | It runs in the background |
 | The collector | The heap holds 8 MB of entries, and not three segments. ZGC's workers fell from 0.10 of a processor to 0.04 |
 
-None of these was measured by itself.
+None of these was measured by itself, and no run on a calm machine has shown that no pause reaches 10 ms.
 
 ## Idle
 
 An idle `./meridian up` took 1.05 processors 40 s after its start, of which the sequencers took 0.46 and their consensus threads 0.18. Those woke every 5 ms, and surveyed each other every 25.
 They now sleep until something is due, and a healthy, idle group surveys every 75 ms.
 
-IDLE
+**That gained almost nothing.** Their wake-ups fell from 1,170 a second to 700, but their time only to 0.16, and the whole venue took 1.07, in one run each. What they do so seldom runs in cold code, so each wake-up takes over 200 µs.
+The goal is missed by a factor of four.
 
 An idle venue makes about 33 blocks a second, of ticks, prices and signs of life, and each wakes about 35 threads. The leader could hold signs of life for the next tick, which would leave 13.
 We did not build that: replicas measure their delay, and their bearing on venue time, by the round trip of those very messages.

@@ -24,7 +24,9 @@ These are the steps in ms, at 300,000 a second in [the rig](../experiments/seque
 
 **Ratis's part** is now the file that it writes for a vote, 2 to 4 ms, and its change of role, 1 to 4.
 
-RESULT
+One run of the whole venue at d6046fef, with `failover.toml` at 35% of its length, had worst waits of **108 ms for the kill, 565 for the pause, 272 for the isolation and 55 for the handover.** Only the isolation meets its goal.
+The load's own lateness was 240 ms at p99 in that run, and it had no marks, so we cannot say why the pause took so long. A marked run of the whole venue at 30,000 a second had 231 for a pause and 230 for an isolation, and
+its first output came at most 4 ms after the first block. So what lies beyond the sequencers' part is in working off the backlog, or in the longer patience described below.
 
 ## Cold code
 
@@ -48,7 +50,10 @@ All three sequencers were killed at 300,000 a second and started again, twice, o
 
 Opening Ratis takes 340 ms, nearly all of it loading classes, where [054](054-what-a-restart-waits-for.md) had 700 to 800 for reading the log again. That entry has the options for the rest.
 
-RESTART
+The first new record reached a relay after 3.4 and 3.5 s, so **the goal of 3 s is missed there.** It was not measured on a calm machine.
+
+With every node killed, the outsider at 8,000 a second broke promise 37 in both of two acts: the nodes were ready after 24 and 19 s, and the backlog took over 2 s more. Its six processors were 97% busy before any fault.
+In the waits that we looked at, the backlog was sequenced within half a second and answered two seconds later. Nothing was changed for that.
 
 ## Not done
 
