@@ -31,6 +31,8 @@ The packing is 250 lines of our own in place of a library. No library that we kn
 
 Reading is slower. Finding one session in a chunk took 17 to 21 µs with LZ4, and at first 48 to 55 with packing. Smaller pages and a decoder that works on arrays brought it to 24 to 28. Verifying a chunk takes 15 to 22 ms, and took 12 or 13.
 
+The batches are on the heap again, and can grow to over 300 MB in a burst. The replica now counts them as alive, since the heap's keeper would otherwise take that growth for garbage and stop to collect it. We did not measure how many collections that spares.
+
 ## Damage
 
 LZ4's input had a checksum, which the reader checked after unpacking. Now the messages are never laid out whole, so a flipped bit in the table of previous words would have made a wrong page with a true checksum.

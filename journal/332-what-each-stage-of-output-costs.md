@@ -50,7 +50,7 @@ We did not make the threads for feeds skip books that nobody follows. It would s
 
 An idle `./meridian up` took 1.16 processors 45 s after its start, **against a goal of 0.25.** Replicas and the front ends for feeds, queries and drop copy were 0.30 of that, without their compilers.
 We stopped a role from napping for 10 ms after each lone tick, lengthened the nap of a front end with no client from 10 ms to 25, and had witnesses repeat themselves only when the stream stops. **That gained nothing that we could measure:**
-the same threads took 0.29 afterwards, in one run each on a busy machine.
+the same threads took 0.29 and 0.27 in two runs afterwards, on a busy machine. The whole venue took 0.98 and 0.97, by gains in the sequencers.
 
 A trace showed why. The idle sequence has about 33 blocks a second: 10 ticks, 8 heartbeats of risk, 7 announcements, 5 reports of disks and 3 of prices. Each passes through about 35 threads, and a wake-up costs about 90 µs on this virtual machine.
 Pings between front ends and replicas, and the archives' heartbeats, are most of the rest. The next step is for the leader to hold those records for its next tick while the venue is idle.

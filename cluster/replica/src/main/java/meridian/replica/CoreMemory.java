@@ -50,13 +50,13 @@ final class CoreMemory {
     }
 
     /** For when nothing else that is large is in use: no scratch venue, and no earlier core. */
-    void poll(long nowNanos, CoreSummary core) {
+    void poll(long nowNanos, CoreSummary core, long archiveBytes) {
         stateBytes = core.stateBytes();
         openOrders = core.openOrders();
         capacity = core.capacity();
         footprintBytes = core.footprintBytes();
         roomBytes = core.roomBytes();
         heapNeededBytes = core.heapNeededBytes();
-        keeper.poll(nowNanos, stateBytes, core.sequence());
+        keeper.poll(nowNanos, stateBytes + archiveBytes, core.sequence());
     }
 }

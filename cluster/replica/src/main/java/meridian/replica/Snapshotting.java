@@ -97,6 +97,10 @@ final class Snapshotting {
         return archive.files();
     }
 
+    long heapBytes() {
+        return outputs.heapBytes();
+    }
+
     boolean holdsCoreBack() {
         return !outputs.hasRoom();
     }

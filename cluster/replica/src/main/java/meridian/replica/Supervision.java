@@ -80,7 +80,9 @@ final class Supervision {
     private void upkeep(long nowNanos, long head) {
         boolean warm = warmUp.isDone();
         if (warm && !parts.fencing.savingEvidence()) {
-            parts.memory.poll(nowNanos, follower.summary()); // Before the roles open, where possible: it may pause.
+            long archiveBytes = parts.snapshotting == null ? 0 : parts.snapshotting.heapBytes();
+            parts.memory.poll(
+                    nowNanos, follower.summary(), archiveBytes); // Before the roles open, where possible: it may pause.
         }
         if (parts.snapshotting == null) {
             parts.keeper.poll(

@@ -74,6 +74,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private final Queue<Unwritten> unwritten = new ConcurrentLinkedQueue<>();
     private final Queue<Unwritten> unbegun = new ConcurrentLinkedQueue<>();
     private final Queue<OutputBatch> spares = new ConcurrentLinkedQueue<>();
+    private long heapBytes;
     private volatile long certified;
     private volatile RuntimeException damage;
 
@@ -134,6 +135,11 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         }
     }
 
+    /** What its batches keep alive, as of when each was last full. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
     /** False while the disk is several batches behind, or has no room. The archive may have no gap, so the core must then pause. */
     public boolean hasRoom() {
         return unwritten.size() < MOST_UNWRITTEN_BATCHES && !room.isLacking();
@@ -149,6 +155,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     }
 
     private OutputBatch onCut(ChunkStore store, Span records, OutputBatch batch) {
+        heapBytes += batch.takeGrowth();
         Stamp stamp = lastRecord.stampAt(records.throughSequence());
         Chunk chunk = new Chunk(
                 records.afterSequence(), records.throughSequence(), stamp.timelineId(), lastRecord.runningSeconds(), 0);

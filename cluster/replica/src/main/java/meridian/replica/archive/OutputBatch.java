@@ -29,6 +29,7 @@ final class OutputBatch implements ChunkWriter.Contents {
     private int count;
     private int end;
     private long sum;
+    private long countedBytes;
     private long fetchedSum; // Only keeps the compiler from dropping the loads.
 
     void add(long stream, long number, DirectBuffer message, int offset, int length) {
@@ -66,6 +67,13 @@ final class OutputBatch implements ChunkWriter.Contents {
             slabs[slabs.length - 1] = new long[SLAB_WORDS];
         }
         return slabs[end >>> SLAB_BITS];
+    }
+
+    /** The memory that it has taken since it was last asked. It keeps all that it takes. */
+    long takeGrowth() {
+        long before = countedBytes;
+        countedBytes = ((long) slabs.length * SLAB_WORDS + entries.length) * Long.BYTES;
+        return countedBytes - before;
     }
 
     int bytes() {

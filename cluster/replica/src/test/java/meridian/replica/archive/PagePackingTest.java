@@ -76,6 +76,18 @@ class PagePackingTest {
         return contents;
     }
 
+    /** Otherwise its growth in a burst passes for garbage, and brings on a full collection. */
+    @Test
+    void aBatchReportsTheMemoryThatItKeepsOnce() throws IOException {
+        addAtRandom(5, 30_000);
+        assertThat(batch.takeGrowth()).isBetween((long) batch.bytes(), 2L * batch.bytes());
+
+        new ChunkWriter().write(directory.resolve("chunk"), Stamp.EMPTY, batch);
+        addAtRandom(5, 30_000);
+
+        assertThat(batch.takeGrowth()).isZero();
+    }
+
     /** Such a page has a true checksum, and the words that went into it were sound. */
     @Test
     void aPageThatWasPackedAgainstADamagedWordGivesNoMessage() throws Exception {
