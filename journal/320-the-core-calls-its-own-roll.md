@@ -46,3 +46,5 @@ The first is the first liquidation in that process, so much of it is not yet com
 The gain of the roll call's new pace was not measured by itself.
 
 With these two and [321](321-risk-keeps-its-own-copy.md), the same scaled run of `liquidations.toml` had no violation, and its worst wait was 1.99 s. It shed 28%, since a full build ran on its processors.
+A second run, at 400e5ce7, **failed**: 4,398 outcomes were late, the worst by 5.1 s, and 36% was shed. Each deciding thread ran for 0.12 of the time and waited for a processor for 0.8.
+Its profile has no hot spot left. Roll calls were 13% of that thread, and the search for holders 9%, part of it within them. Neither run shows what the workload does on processors of its own.
