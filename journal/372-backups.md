@@ -36,3 +36,12 @@ Reading the code showed it. Such a part now counts as stored (`DamagedBackupTest
 
 AWS's SDK with the JDK's HTTP client adds 34 jars. A command's start took 0.45 to 0.57 s of processor time with them and 0.45 to 0.52 s without, in three turns each. The SDK is given its key, region and defaults,
 since it would otherwise ask the machine's metadata service. Only SeaweedFS 4.18 has been tried.
+
+## One run under load
+
+`testing/backup/under-load` ran `spot.toml` with another seed and a phase of 100 s, at 40,000 requests a second on six shared processors, with a killed leader. The benchmark passed.
+The backup took 8 s of processor time in 150 s, and 211 MB for 4.6 million records. `--verify` took 8 s, a restore of 14 nodes 9 s, and their start 34 s.
+At that pace the default of a snapshot every 600 s would cost five minutes of replay after a peak. The plain `spot.toml`, run earlier on fuller processors, showed nothing, because the load itself was late.
+The effect on p99 at peak has not been measured.
+
+The outsider restored twice under load, and read back every response and report unchanged. Its clients keep no window, and their backlog was late on the cold nodes after each restore, as in [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md).

@@ -14,7 +14,7 @@ Anything but the current number was taken for another release.
 
 ## Fix
 
-A file that holds no number is damage. Nothing then says which release wrote the rest, so the node moves it to `damaged-TIME/`, reports `damage`, and starts as on an empty disk. Damage that turns the number into another still needs an operator.
+A file that holds no number is damage. Nothing then says which release wrote the rest, so the node moves it to `damaged-TIME/`, reports `damage`, and starts as on an empty disk. The outsider later flipped 7 into 3, so a number below 7 beside the file `cluster`, which no earlier release wrote, is damage too. Damage that gives a higher number still needs an operator, but no single bit does that to a 7.
 
 ## Test
 

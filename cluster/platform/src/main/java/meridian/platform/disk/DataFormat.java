@@ -54,7 +54,7 @@ public final class DataFormat {
         }
         if (Files.exists(marker)) {
             String format = read(marker);
-            if (format.equals(MIGRATABLE)) {
+            if (format.equals(MIGRATABLE) && !isDamaged(directory)) {
                 throw new ConfigException(
                         directory + " is in data format '" + format + "', of the release before this one."
                                 + " Stop the whole cluster, and carry its data over with 'meridian migrate'");
@@ -78,10 +78,20 @@ public final class DataFormat {
         }
     }
 
-    /** Whether the marker is there but names no format at all, as after a power cut in the middle of a restore. */
+    /**
+     * Whether the marker is there but names no format at all, as after a power cut in the middle of a restore, or names one from before
+     * directories had the cluster's ID, although this one has it.
+     */
     public static boolean isDamaged(Path directory) throws IOException {
         Path marker = directory.resolve(MARKER);
-        return Files.exists(marker) && !read(marker).matches("[1-9][0-9]{0,8}");
+        if (!Files.exists(marker)) {
+            return false;
+        }
+        String format = read(marker);
+        return !format.matches("[1-9][0-9]{0,8}")
+                || (versionOf(format) < ClusterVersions.FIRST
+                        && Files.notExists(directory.resolve(MIGRATING))
+                        && ClusterId.ownerOf(directory).isPresent());
     }
 
     /**
