@@ -42,6 +42,7 @@ since it would otherwise ask the machine's metadata service. Only SeaweedFS 4.18
 `testing/backup/under-load` ran `spot.toml` with another seed and a phase of 100 s, at 40,000 requests a second on six shared processors, with a killed leader. The benchmark passed.
 The backup took 8 s of processor time in 150 s, and 211 MB for 4.6 million records. `--verify` took 8 s, a restore of 14 nodes 9 s, and their start 34 s.
 At that pace the default of a snapshot every 600 s would cost five minutes of replay after a peak. The plain `spot.toml`, run earlier on fuller processors, showed nothing, because the load itself was late.
-The effect on p99 at peak has not been measured.
+At peak, on 32 processors, `peak.toml` passed beside a backup, which took 21 s of processor time and 1,203 MB. Its p99 was 98.8 ms, against 79.9 ms without the backup and without the checker.
+That is one run of each, and misses the goal of 10%. The backup shared the nodes' disk and processors.
 
 The outsider restored twice under load, and read back every response and report unchanged. Its clients keep no window, and their backlog was late on the cold nodes after each restore, as in [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md).
