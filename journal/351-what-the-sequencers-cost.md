@@ -50,7 +50,12 @@ We went through what can hold up a block, by reading.
 | Compacting the log ran on the log's thread | It runs in the background |
 | The collector | The heap holds 8 MB of entries, and not three segments. ZGC's workers fell from 0.10 of a processor to 0.04 |
 
-None of these was measured by itself, and no run on a calm machine has shown that no pause reaches 10 ms.
+None of these was measured by itself. In one run of the rig on a calm machine of 32 processors, at 600,000 a second for 15 s, p50 was 2.4 ms, p99 3.9 and **the worst wait 8.0**. Sequencers and relays took 2.15 processors.
+
+## At 40,000 a second
+
+On that machine the whole venue's p50 was 2.29 ms, in one run with Y at 0.66 ms. That is 3.5 Y, where [247](247-no-timers-on-the-order-path.md) had 3.7 on another host, so **the goal of 2.5 Y is still missed.**
+247 put 0.7 ms down to Ratis's log and our hand-offs around it. The log's own part of that was small: three logs on one disk still take turns, and an order still meets as many sleeping threads. Spinning, which now includes the log's thread, and Aeron's echo were not run again.
 
 ## Idle
 

@@ -22,6 +22,8 @@ These are the steps in ms, at 300,000 a second in [the rig](../experiments/seque
 | From winning to taking input | 12 to 28 | 4 to 12 |
 | The worst wait at a relay: handover; kill; pause | | 19 to 40, and once 92; 17 to 50; 216 and 217 |
 
+In one run on a calm machine at 600,000 a second, the worst waits at a relay were 24 and 25 ms for a handover, 33 and 24 for a kill, 230 for a pause and 219 for an isolation.
+
 **Ratis's part** is now the file that it writes for a vote, 2 to 4 ms, and its change of role, 1 to 4.
 
 One run of the whole venue at d6046fef, with `failover.toml` at 35% of its length, had worst waits of **108 ms for the kill, 565 for the pause, 272 for the isolation and 55 for the handover.** Only the isolation meets its goal.
@@ -50,7 +52,7 @@ All three sequencers were killed at 300,000 a second and started again, twice, o
 
 Opening Ratis takes 340 ms, nearly all of it loading classes, where [054](054-what-a-restart-waits-for.md) had 700 to 800 for reading the log again. That entry has the options for the rest.
 
-The first new record reached a relay after 3.4 and 3.5 s, so **the goal of 3 s is missed there.** It was not measured on a calm machine.
+The first new record reached a relay after 3.4 and 3.5 s, so the goal of 3 s is missed there. In one run on a calm machine of 32 processors, at 600,000 a second, **it came after 2.4 s, and the backlog was through after 2.9.** The replicas and front ends were not part of that.
 
 With every node killed, the outsider at 8,000 a second broke promise 37 in both of two acts: the nodes were ready after 24 and 19 s, and the backlog took over 2 s more. Its six processors were 97% busy before any fault.
 In the waits that we looked at, the backlog was sequenced within half a second and answered two seconds later. Nothing was changed for that.
