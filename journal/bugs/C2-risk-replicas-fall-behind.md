@@ -101,3 +101,9 @@ Its roll calls name nobody, and the core ignores them while the other replica is
 
 Only the faster risk replica sets the venue's pace, and only while it is under 3 s behind, so one on a slower machine can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, the port for queries refuses them until one has caught up.
 We have left that so, because the alternative lets one sick machine slow every trader, which `noOrderWaitsForOneThatCannotBeHelpedOrIsNotNeeded` forbids. If the faster one then dies, the core liquidates by itself after a second.
+
+It also shows between equal machines, if their processors are full. `crash.toml` failed that way twice, at 98f4f411 and af4137fd, with one risk replica 5.8 and 8.3 s behind. It had passed at 315578b7.
+A risk replica's deciding thread took 0.70 of a processor there, and a witness's 0.62. Nothing holds the venue to the slower one, so once it has lost ground it cannot make that up until the load falls.
+Both runs came before 400e5ce7, which removed most of the garbage whose collection stopped that thread for about 8% of the time. Whether that is enough had not been measured when this was written.
+
+If it is not, admission could follow the slowest risk replica for as long as that costs under a fifth of the rate. Or the role could skip the changes of orders while it is behind, and read those accounts again later.
