@@ -7,7 +7,7 @@ So we wrote [one command](../experiments/venue-profile) that gives each thread's
 
 ## What limited `twice-the-peak.toml`
 
-One run each, on 32 processors. All but the last two were shortened and profiled, and the machines differ, so read the limits rather than the rates.
+One run each, on 32 processors. All but the last were shortened and profiled, and the machines differ, so read the limits rather than the rates.
 
 | Code | Machine | Executed | The limit | What followed |
 |---|---|---|---|---|
@@ -22,8 +22,8 @@ One run each, on 32 processors. All but the last two were shortened and profiled
 
 At 282,000 a second the deciding thread takes 2.9 µs for a request, and the target leaves it 1.67. The core alone takes 1.6 µs of `crash.toml` on such a machine, when nothing else uses the caches or the other half of its processor.
 
-The machine is the second limit. At 400,000 a second of the same mix without the fall, the venue and the load used 23 processors. About 11 go on work that follows the number of requests: five cores, their publishers and roles, the archive, the feeds and their subscribers.
-In the fall that part was 11.5 processors at 282,000, so 600,000 would need about 24, and 12 more for sockets, sequencers and compilers. **On 32 processors of Zen 3, with the load among them, the target does not fit even with a deciding thread twice as fast**, unless that work shrinks too.
+The machine is the second limit. At 400,000 a second of the same mix without the fall, the venue and the load used 23 processors. Half of that follows the number of requests: five cores, their publishers and roles, the archive and the feeds.
+In the fall that part, with the subscribers, was 11.5 processors at 282,000, so 600,000 would need about 24, and 12 more for sockets, sequencers and compilers. **On 32 processors of Zen 3, with the load among them, the target does not fit even with a deciding thread twice as fast**, unless that work shrinks too.
 
 `crash.toml` is limited by sockets as well. A bare echo over 24,000 connections cost 12 µs on each side, with epoll and with io_uring, and with Reno as with BBR. At 600,000 a second that is 14 processors before any fill has been reported.
 
@@ -64,5 +64,6 @@ Checking `twice-the-peak.toml` still takes about 45 s. The index's gain was not 
 ## Wrong guesses
 
 - That threads wait while processors idle because halted virtual processors are passed over. Keeping them all awake made it worse. Fewer threads that wake less often is what helped.
-- That what helps makers' traffic helps all traffic. We doubled the threads for every fast workload, against our own measurement at peak, for headroom in failovers. `crash.toml` then executed 120,000 a second and failed, and we took it back.
+- That what helps makers' traffic helps all traffic. We doubled the threads for every fast workload, against our own measurement at peak, for headroom in failovers. `crash.toml` then executed 120,000 a second and failed, and we took it back. With eight threads it executed 173,000, and failed too.
+- That `liquidations.toml` took minutes to open its positions because only 128 holders logged in at once. With 2,048 it still took 148 s, and the cause was not found.
 - That a machine with other work on it could compare layouts. Its call trees were good, and its latencies were useless.
