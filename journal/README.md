@@ -261,6 +261,22 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [331](331-packing-the-archive.md) The archive packs its messages as differences
 - [332](332-what-each-stage-of-output-costs.md) What each stage of output costs
 - [350](350-a-log-of-our-own-under-ratis.md) Ratis gets a log of our own, over the same files
+- [310](310-where-the-gap-to-the-prototype-lies.md) Where the gap to the prototype lies
+- [320](320-the-core-calls-its-own-roll.md) The core calls its own roll
+- [321](321-risk-keeps-its-own-copy.md) Risk keeps its own copy
+- [322](322-proposing-only-what-can-close.md) Proposing only what can close
+- [323](323-single-records-among-a-million-accounts.md) Single records among a million accounts
+- [324](324-a-seed-that-failed-once.md) A seed that failed once
+- [325](325-rules-for-stops-quotes-and-auctions.md) Rules for stops, tags, amendments, quotes and auctions
+- [341](341-what-a-desk-can-save.md) What a desk can save
+- [342](342-latency-is-no-queue.md) Latency is no queue
+- [343](343-tls-and-standbys.md) What TLS costs, and why standbys stay
+- [344](344-twice-the-capacity-on-real-processes.md) Twice the capacity, on real processes
+- [351](351-what-the-sequencers-cost.md) What the sequencers cost under load and when idle
+- [352](352-failovers-and-restarts.md) A takeover takes about 15 ms, and a restart is mostly the JVM's
+- [360](360-the-whole-venue.md) The whole venue, measured early
+- [361](361-no-full-collection-in-a-rush.md) No full collection in a rush
+- [362](362-the-figures-before-the-second-round-of-speed.md) The figures before the second round of speed
 
 ## Backups
 
@@ -281,6 +297,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [380](380-the-check-before-release-0-3-0.md) The check before release 0.3.0
 - [382](382-faults-of-the-first-design.md) Faults of the first design
 - [383](383-results-of-the-promises-before-0-3-0.md) Results of the promises before 0.3.0
+- [381](381-runs-before-release-0-3-0.md) Runs before release 0.3.0
 
 ## Bugs
 
@@ -314,9 +331,9 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
+- [O37](bugs/O37-long-round-trips-starved-the-venue.md) Long round trips made the desks starve a venue that had time to spare
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
-- [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader
 
 ### Fixed
 
@@ -390,7 +407,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [K41, L17](bugs/K41-the-build-depended-on-wall-time.md) `BenchTest` held every build to two seconds of wall time, and skipped tests went unnoticed
 - [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
 - [K43](bugs/K43-a-starved-leader-blamed-its-link.md) A leader that was short of processor time handed over because "its link is slow"
-- [K50](bugs/K50-a-cold-handshake-failed-a-test.md) `ActionCopiesTest` failed once under load
+- [K50](bugs/K50-a-cold-handshake-failed-a-test.md) `ActionCopiesTest` failed once under load, and then passed
 - [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session was shed first, however steady it was
 - [L6](bugs/L6-a-seed-keeps-its-schedule.md) Chaos changed every seed's schedule after two seeds had failed
 - [L8](bugs/L8-the-simulations-two-seconds.md) The simulation's two seconds excused rejections, floods and a replica's return
@@ -413,6 +430,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [M13](bugs/M13-an-accounts-orders-put-off-its-liquidation.md) An account's own orders put off its liquidation
 - [M14](bugs/M14-a-bankrupt-account-kept-its-orders.md) A bankrupt account kept its orders for as long as somebody filled a few cents' worth
 - [M15](bugs/M15-a-cancel-waited-for-another-accounts.md) A mass cancel waited for another account's
+- [M16](bugs/M16-a-million-accounts-stalled-the-venue.md) Among a million accounts, liquidations and withdrawals stopped the venue
 - [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance
 - [O2, P1, K23, O12, O13, P7, L2](bugs/O2-front-ends-guessed-whose-the-trouble-was.md) Front ends guessed whether their trouble was their own
 - [O3, O4, O5](bugs/O3-clients-gave-up-their-scouts.md) Clients gave up scouts that were getting somewhere
@@ -433,7 +451,6 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
 - [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
 - [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
-- [O37](bugs/O37-long-round-trips-starved-the-venue.md) Long round trips made the desks starve a venue that had time to spare
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -520,6 +537,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S41](bugs/S41-removing-a-node-that-was-no-witness.md) `witness --remove` said of any node that it was no longer a witness
 - [S42](bugs/S42-an-unfinished-drain-gave-no-reason.md) A drain that could not finish gave no reason
 - [S43](bugs/S43-refused-keys-looked-like-a-dead-venue.md) An operator whose keys were out of date was told that the venue was down
+- [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader
 - [T1](bugs/T1-a-restart-grew-with-uptime.md) A restart took longer, the longer the venue had run
 - [T2](bugs/T2-a-snapshot-forgot-a-blank-row.md) A replica that had loaded a snapshot differed from the others, and halted at every start
 - [T3](bugs/T3-a-login-at-the-start-of-an-outage.md) A login at the start of a long outage was told to give up
@@ -552,3 +570,4 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [V1](bugs/V1-an-upgraded-sequencer-diverged.md) An upgraded sequencer diverged
 - [V2](bugs/V2-two-releases-could-not-feed-one-front-end.md) Replicas of two releases could not feed one front end
 - [V3](bugs/V3-an-order-failed-after-a-restore.md) After a restore, `meridian order` failed although its order rested
+- [V4](bugs/V4-the-archive-lacked-a-jar.md) The release's archive lacked a jar
