@@ -33,6 +33,7 @@ No run lost what was acknowledged, or gave a wrong answer, other than the first 
 | With no risk replica, `meridian order` failed, even to close ([U30](bugs/U30-no-command-worked-without-a-risk-replica.md)) | Mended |
 | `trade.py` ended with a traceback on a line such as `Buy 1 5000000 1000000` | Mended |
 | A password in quotes or before a comment gave "a value is too long for its field", and a no-break space in a TOML file gave "Unknown token" | Mended. Of 120 variants of five typed files, none was misread silently |
+| One flipped bit turned a sequencer's `format` from 7 into 3. It stayed down, and advised starting a new cluster ([D15](bugs/D15-a-damaged-format-file.md)) | Mended, and the same flip now heals |
 | After an `override` that lost nothing, a client of release 0.2.0 needs a new password to go on resuming. The runbook said that nothing had to be settled | The runbook says so |
 | A subscription to the web API during an interruption is refused, and the socket stays open. The manual did not say so | It does. ccxt subscribes again |
 
@@ -46,3 +47,23 @@ Every line that was removed or altered in a test, the harness or `.ci` since 0cf
 - `SegmentFileTest` allows 256 KB of zeros after a segment that has outgrown its blank, where it allowed 4 KB.
 - From 200,000 requests a second, each thread of the benchmark's load now sends once a millisecond. That can make the traffic cheaper for the venue. The wait counts as latency.
 - Two that the last check found weaker have their first form again: `BoundedWaitTest.windowsCostTheVenueNoOrders`, and `WarmUpTest` in the timed checks.
+- The outsider's own `backups`, `lost-quorum` and `unvouched` now have subscribers name their timeline, since nameless ones are refused after a restore or an override.
+
+## Is "no known bug loses data or gives a wrong answer" done?
+
+No such bug is known, but the condition on `failover.toml` and `peak.toml` has not been shown on the last code.
+
+| Condition | Holds? |
+|---|---|
+| Each bug has a test that was seen to fail without its fix | Each of the 40 has a page that names tests. The pages of U3, U5, U8, U9, U11, U12, U14 to U16, U19, T1, T3 and T4 do not say that theirs was seen to fail, and no fix was taken out again to see. Six of those have a reproduction that failed on the release |
+| The reproductions of U1 to U10 and T1 to T3 say "gone" | Eleven did, on ea07544c. U4 and U5 lose their scene, because a perpetual now needs feeds. With `--allow-fewer-feeds`, `set-feeds` for U4 and `set-limits` for U5, both pass |
+| Somebody else has tried to break each kind on real processes | Yes, between this check and the last, and what they found is mended. The Java library's refusal of plain TCP has only its own tests |
+| What is impossible is a stated limit, and no entry is left under lost data or wrong answers | Yes. Sequencers that all go back to snapshots of whole disks still need a step from the operator before nameless clients are told |
+| `./meridian demo` passes | Yes, on ea07544c |
+| `peak.toml` and `failover.toml` pass | `peak.toml` passed on af4137fd, and `failover.toml` on d6046fef at 35% of its length. With TLS that one failed, on late outcomes. [performance.md](../docs/performance.md) has those runs, which were not part of this check |
+
+## What is still open
+
+- **The backlog after every node has restarted is late** (promise 37) in most runs that had one, on full processors and with clients that keep no window. A restore makes a long one.
+- The check was smaller than it should be. It had 6 chaos schedules where 100 were wanted, 3,000 simulated seeds where 10,000 were, and no hour at the average load. Its rates were at most 21,000 requests a second.
+- Not checked from outside: promises 110 to 113, and a migration after a power cut or with TLS on this code.

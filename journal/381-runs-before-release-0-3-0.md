@@ -31,5 +31,15 @@ So a time that was missed proves little, and the rates are far below peak. From 
 | 8690ddff | `backups object_store=1 seed=3807 rate=2000 sessions=300 relays=1 closes=1` | **Broken:** `fills-disagree`, `late`, `model`, `turned-away` | Nameless subscribers were refused after the second restore, as U21 has it, so the feed stopped. They now name their timeline. The backlog of 88 s was late |
 | 8690ddff | `fall seed=3812 rate=2500 perpetual_sessions=1500 relays=1 closes=1` | Held |  |
 | 8690ddff | `backups seed=3814 rate=1000 sessions=200 relays=1 tls=1` | **Broken:** `late`, `slow-recovery` | No answer was wrong, and damage was refused. Backlogs of 87 and 186 s, from clients that keep no window, were late (O7, D23) |
+| ee14f98d | `lost-quorum seed=3813 rate=1000 sessions=200 relays=1` | Held |  |
+| ee14f98d | `damage seed=3815 rate=1000 sessions=200` | **Broken:** `node-exited`, `stuck` | D15. No answer was wrong |
+| 400e5ce7 | simulation, 2,000 seeds from 390001 | Passed |  |
+| 0b0e9009 | `leader-parted-from-front-ends,leader-parted-from-two-front-ends,leader-mute,leader-deaf,leader-parted-from-one-peer,leader-disk-stalls,leader-killed-as-a-cut-heals,everything-killed seed=3816 rate=2000 sessions=300 relays=1 closes=1` | **Broken:** `late` | The seven faults of the leader cost at most 0.6 s. Only the backlog after every node was killed was late, by about half a second |
+| 0b0e9009 | `self-test-2 relays=1` | Held | All 48 plants were caught |
+| a05d25e7 | `index-falls-without-a-risk-replica,feed-dies-with-a-risk-replica,risk-replica-paused,risk-replica-wiped,sound-feeds-fall-silent seed=3817 rate=2000 sessions=200 perpetual_sessions=600 price_feeds=3 funding_seconds=1 relays=1 closes=1` | Held |  |
+| c4adddd1 | `drills/migration` | Held |  |
+| c4adddd1 | `outsider` | The run could not be made | The flipped `format` healed. Later a replica fenced itself 28 ms after the first of two corruptions, and the act crashed when the second was refused |
 
 The first `lost_history` showed U21. The first `self-test-2` that ran shared its processors with that drill: outcomes took up to 35 s, so nine of its plants were lost among real failures of time or met no suitable entry. No answer was wrong.
+
+Also run: the overloaded benchmark of 380; the reproductions and `demo`; and the variants of typed files. The adapted U4 lost its scene once more before it had `set-feeds`.
