@@ -4,6 +4,7 @@ import contextlib
 import signal
 import subprocess
 import time
+from urllib.error import HTTPError
 
 from acts import a_server, act, log_time, machine_of, run_wild
 from cluster import OPERATOR, await_that
@@ -339,7 +340,11 @@ def retained_output_damaged(trial, cluster, network):
     """One serving replica's memory of some sessions' responses, which they keep asking for again. The other replica serves on."""
     trial.damaged.add(replica := a_server(trial))
     for session in range(113, 100 + trial.options.sessions, 100):
-        replica.post(f"fault/corrupt?what=output&session={session}")
+        try:
+            replica.post(f"fault/corrupt?what=output&session={session}")
+        except HTTPError as refusal:  # It may already have found the first damage, and thrown its output away.
+            if session == 113 or refusal.code != 409:
+                raise
     trial.hold(10)
 
 
