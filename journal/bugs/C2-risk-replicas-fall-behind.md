@@ -106,4 +106,4 @@ It also shows between equal machines, if their processors are full. `crash.toml`
 A risk replica's deciding thread took 0.70 of a processor there, and a witness's 0.62. Nothing holds the venue to the slower one, so once it has lost ground it cannot make that up until the load falls.
 Both runs came before 400e5ce7, which removed most of the garbage whose collection stopped that thread for about 8% of the time. Whether that is enough had not been measured when this was written.
 
-If it is not, admission could follow the slowest risk replica for as long as that costs under a fifth of the rate. Or the role could skip the changes of orders while it is behind, and read those accounts again later.
+If it is not, admission could follow the slower risk replica. [A patch](../../experiments/slower-risk) does that, but has not been run under load, and lets a slow machine slow the venue. Or the role could skip the changes of orders while it is behind, and read those accounts again later.
