@@ -47,12 +47,25 @@ The runs below are of [steady traffic](../experiments/venue-profile/steady.toml)
 
 The traffic depends on how many schedules it is drawn as, and that had been the number of threads. Two threads now draw the same schedule and each keeps half of its sessions, so the traffic is the same, seed for seed.
 
-The load is no longer the limit with makers: its own lateness at p99 was 11 ms at 600,000 a second, and 3 ms at 1,500,000. It still is under TLS at peak, where its eight threads were 91% busy and seconds late on a full machine, and for a moment when 12,000 sessions log in again.
+The load is no longer the limit with makers: its own lateness at p99 was 11 ms at 600,000 a second, and 3 ms at 1,500,000. It still is in `crash.toml`, where it was 0.9 to 2.5 s late at p99, under TLS at peak, where its eight threads were 91% busy and seconds late on a full machine, and for a moment when 12,000 sessions log in again.
 
 ## The checker
 
 The model's one thread takes about 5 µs for a record. A fifth of that was a mass cancel looking through all of a maker's 9,000 orders, so a session with many now has them by instrument too. Another fifth was roll calls.
 Checking `twice-the-peak.toml` still takes about 45 s. The index's gain was not timed by itself. The benchmark now prints each phase's figures before it starts to check.
+
+## The crash at the end
+
+`crash.toml` was run at full length only late, because the shortened runs and `twice-the-peak.toml` took the machine. That repeated the mistake of [253](253-following-the-bottleneck.md) for this workload: it fails, and there was no time to mend it.
+
+| Code | Executed | Violations | Withheld, s |
+|---|---|---|---|
+| About 2a908960, with sixteen load threads | 120,000 | 9 late outcomes; risk 5.8 s behind | 9 |
+| af4137fd | 173,000 | 2 late outcomes; risk 8.3 s behind | 41 |
+| c4adddd1, three runs | 200,000 to 224,000 | [Risk behind in all](../docs/performance.md#the-whole-venue) | 25 to 197 |
+
+At 315578b7 it had passed twice, at 195,000 and 206,000, on another machine ([362](362-the-figures-before-the-second-round-of-speed.md)). So this work shows no gain on this workload beyond those runs, and those had no such lag of risk.
+The desks and the load take 15 processors, nearly all for sockets, and the threads together wait for 16 more. A risk replica's deciding thread needs a tenth more than a witness's, and only the faster of the two sets the pace.
 
 ## Found on the way
 
@@ -67,3 +80,4 @@ Checking `twice-the-peak.toml` still takes about 45 s. The index's gain was not 
 - That what helps makers' traffic helps all traffic. We doubled the threads for every fast workload, against our own measurement at peak, for headroom in failovers. `crash.toml` then executed 120,000 a second and failed, and we took it back. With eight threads it executed 173,000, and failed too.
 - That `liquidations.toml` took minutes to open its positions because only 128 holders logged in at once. With 2,048 it still took 148 s, and the cause was not found.
 - That a machine with other work on it could compare layouts. Its call trees were good, and its latencies were useless.
+- Our script first gave release 0.2.0 a fifth of the new rate. For a report with no `executed_rate` it took the orders that the library refused off a rate that already lacked them. The true ratio is 2.0.
