@@ -180,13 +180,13 @@ def recompilations(logs: Path, nodes: dict[int, str], began: float, ended: float
     return [f"{at:.2f} {' '.join(words)}" for at, *words in sorted(found) if 0 <= at <= ended - began]
 
 
-def outcome(report: dict[str, Any], top: int) -> list[str]:
+def outcome(report: dict[str, Any], rates: list[float], top: int) -> list[str]:
     def millis(figures: dict[str, int] | None) -> str:
         return "/".join(f"{figures[key] / 1e3:.1f}" for key in ("p50", "p99", "max") if figures and key in figures)
 
     lines = [f"violations {report['violation_counts']}"] if report["violation_counts"] else []
     for index, phase in enumerate(report["phases"]):
-        executed = phase.get("executed_rate", round(phase["rate_achieved"] - phase["shed"] / phase["seconds"]))
+        executed = phase.get("executed_rate", round(rates[index] - phase["shed"] / phase["seconds"]))
         lines.append(
             f"{'top ' if index == top else ''}phase executed {executed}/s shed {phase['shed']} "
             f"p50/p99/max {millis(phase['latency_us'])} ms"
@@ -308,7 +308,7 @@ def main() -> int:
             shutil.copytree(logs, out / "logs", dirs_exist_ok=True)
     lines = [(out / "log").read_text().splitlines()[-1][:300]]
     if (out / "report.json").exists():
-        lines += outcome(json.loads((out / "report.json").read_text()), top)
+        lines += outcome(json.loads((out / "report.json").read_text()), [phase["rate"] for phase in phases], top)
     lines.append(f"took {time.time() - started:.0f} s, {began - started:.0f} before the phases")
     (out / "summary").write_text("\n".join(lines + tail) + "\n")
     print("\n".join(lines + tail)[:SUMMARY_CHARACTERS])
