@@ -267,7 +267,6 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [322](322-proposing-only-what-can-close.md) Proposing only what can close
 - [323](323-single-records-among-a-million-accounts.md) Single records among a million accounts
 - [324](324-a-seed-that-failed-once.md) A seed that failed once
-- [325](325-rules-for-stops-quotes-and-auctions.md) Rules for stops, tags, amendments, quotes and auctions
 - [341](341-what-a-desk-can-save.md) What a desk can save
 - [342](342-latency-is-no-queue.md) Latency is no queue
 - [343](343-tls-and-standbys.md) What TLS costs, and why standbys stay
@@ -281,13 +280,17 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## Backups
 
 - [372](372-backups.md) Backups
-- [373](373-no-standby-site-in-0-3-0.md) No standby site in 0.3.0
 
 ## History and the web
 
 - [232](232-the-history-role.md) A history role that nobody waits for
 - [233](233-the-web-server-is-a-client.md) The web server is a client of the venue
 - [390](390-one-fix-session-layer.md) One FIX session layer
+
+## Designs that are not built yet
+
+- [325](325-rules-for-stops-quotes-and-auctions.md) Rules for stops, tags, amendments, quotes and auctions
+- [373](373-no-standby-site-in-0-3-0.md) No standby site in 0.3.0
 
 ## The build, and the check of the promises
 
