@@ -39,6 +39,7 @@ So a time that was missed proves little, and the rates are far below peak. From 
 | a05d25e7 | `index-falls-without-a-risk-replica,feed-dies-with-a-risk-replica,risk-replica-paused,risk-replica-wiped,sound-feeds-fall-silent seed=3817 rate=2000 sessions=200 perpetual_sessions=600 price_feeds=3 funding_seconds=1 relays=1 closes=1` | Held |  |
 | c4adddd1 | `drills/migration` | Held |  |
 | c4adddd1 | `outsider` | The run could not be made | The flipped `format` healed. Later a replica fenced itself 28 ms after the first of two corruptions, and the act crashed when the second was refused |
+| c4adddd1 | `peak` | Held | Unlike the others, this run was at peak: 14.4 million requests at 300,000 a second from 60,000 sessions, with four faults. The worst waits were 154 ms for the leader, 48 ms for a replica and 1,020 ms for a front end |
 
 The first `lost_history` showed U21. The first `self-test-2` that ran shared its processors with that drill: outcomes took up to 35 s, so nine of its plants were lost among real failures of time or met no suitable entry. No answer was wrong.
 
