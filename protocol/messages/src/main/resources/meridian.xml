@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- What each message means is in docs/rules.md. Fields may be appended, never moved or retyped. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
-                   package="meridian.protocol.sbe" id="7" version="3" byteOrder="littleEndian">
+                   package="meridian.protocol.sbe" id="7" version="4" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -14,12 +14,15 @@
     <type name="CompId" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
     <type name="ActionText" primitiveType="char" length="512" characterEncoding="US-ASCII"/>
     <type name="ReferenceText" primitiveType="char" length="128" characterEncoding="US-ASCII"/>
+    <type name="OrderTag" primitiveType="char" length="36" characterEncoding="US-ASCII"/>
     <type name="CredentialBytes" primitiveType="uint8" length="48" description="A 16-byte salt, then SHA-256 of salt and password"/>
     <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
     <type name="NodeIds" primitiveType="int16" length="5" description="0 marks an unused place"/>
     <type name="FeedIds" primitiveType="int32" length="7" description="Sessions of price feeds; 0 marks an unused place"/>
     <type name="AccountIds" primitiveType="int32" length="32" description="0 marks an unused place"/>
     <type name="BestLevels" primitiveType="int64" length="20" description="Best first; 0 marks an unused place"/>
+    <type name="QuoteEntries" primitiveType="int64" length="40" description="A price and then a quantity for each entry"/>
+    <type name="QuoteRefusals" primitiveType="uint8" length="20" description="For each entry, 0 or a RejectReason"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="No">0</validValue>
       <validValue name="Yes">1</validValue>
@@ -49,6 +52,7 @@
       <validValue name="Liquidation">3</validValue>
       <validValue name="Deleveraging">4</validValue>
       <validValue name="Settlement">5</validValue>
+      <validValue name="Auction" sinceVersion="4">6</validValue>
     </enum>
     <enum name="InstrumentKind" encodingType="uint8">
       <validValue name="Spot">1</validValue>
@@ -59,6 +63,8 @@
       <validValue name="CancelOnly">2</validValue>
       <validValue name="Halted">3</validValue>
       <validValue name="Delisted">4</validValue>
+      <validValue name="Auction" sinceVersion="4">5</validValue>
+      <validValue name="Uncrossing" sinceVersion="4">6</validValue>
     </enum>
     <enum name="SessionKind" encodingType="uint8">
       <validValue name="Trader">1</validValue>
@@ -82,6 +88,12 @@
       <validValue name="MarkMoved">13</validValue>
       <validValue name="SessionDisabled">14</validValue>
       <validValue name="DisksFull">16</validValue>
+      <validValue name="PairedOrder" sinceVersion="4">17</validValue>
+      <validValue name="TriggerRefused" sinceVersion="4">18</validValue>
+      <validValue name="TermsChanged" sinceVersion="4">19</validValue>
+      <validValue name="Protection" sinceVersion="4">20</validValue>
+      <validValue name="TimerExpired" sinceVersion="4">21</validValue>
+      <validValue name="Expired" sinceVersion="4">22</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="UnknownRequest">1</validValue>
@@ -142,6 +154,19 @@
       <validValue name="VersionOutOfReach">62</validValue>
       <validValue name="VersionInUse">63</validValue>
       <validValue name="RejectedByOperator">70</validValue>
+      <validValue name="InvalidTriggerPrice" sinceVersion="4">71</validValue>
+      <validValue name="WouldTrigger" sinceVersion="4">72</validValue>
+      <validValue name="TooManyStops" sinceVersion="4">73</validValue>
+      <validValue name="OrderTriggered" sinceVersion="4">74</validValue>
+      <validValue name="DuplicateTag" sinceVersion="4">75</validValue>
+      <validValue name="StaleAmendment" sinceVersion="4">76</validValue>
+      <validValue name="AmendmentUnfinished" sinceVersion="4">77</validValue>
+      <validValue name="MarginStepTooLarge" sinceVersion="4">78</validValue>
+      <validValue name="CrossedQuote" sinceVersion="4">79</validValue>
+      <validValue name="ProtectionTripped" sinceVersion="4">80</validValue>
+      <validValue name="InvalidExpiry" sinceVersion="4">81</validValue>
+      <validValue name="NotInAuction" sinceVersion="4">82</validValue>
+      <validValue name="BookCrossed" sinceVersion="4">83</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -186,6 +211,16 @@
       <validValue name="Behind">7</validValue>
       <validValue name="HistoryLost">8</validValue>
       <validValue name="UnknownQuery">9</validValue>
+      <validValue name="UnknownOrder" sinceVersion="4">10</validValue>
+    </enum>
+    <enum name="TriggerKind" encodingType="uint8">
+      <validValue name="None">0</validValue>
+      <validValue name="Stop">1</validValue>
+      <validValue name="TakeProfit">2</validValue>
+    </enum>
+    <enum name="TriggerSource" encodingType="uint8">
+      <validValue name="Mark">0</validValue>
+      <validValue name="LastTrade">1</validValue>
     </enum>
   </types>
 
@@ -217,6 +252,75 @@
   <sbe:message name="MassCancel" id="4">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int16"/>
+    <field name="wholeAccount" id="3" type="Flag" sinceVersion="4"/>
+  </sbe:message>
+  <!-- An order with terms that most orders lack. It begins as a NewOrder does. -->
+  <sbe:message name="ExtendedOrder" id="6" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="deadline" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="side" id="4" type="Side"/>
+    <field name="orderType" id="5" type="OrderType"/>
+    <field name="timeInForce" id="6" type="TimeInForce"/>
+    <field name="selfTradeRule" id="7" type="SelfTradeRule"/>
+    <field name="reduceOnly" id="8" type="Flag"/>
+    <field name="price" id="9" type="int64"/>
+    <field name="quantity" id="10" type="int64"/>
+    <field name="displayQuantity" id="11" type="int64"/>
+    <field name="triggerKind" id="12" type="TriggerKind"/>
+    <field name="triggerSource" id="13" type="TriggerSource"/>
+    <field name="triggerPrice" id="14" type="int64"/>
+    <field name="pairedWith" id="15" type="int64"/>
+    <field name="expiresAt" id="16" type="int64"/>
+    <field name="quoteAmount" id="17" type="int64"/>
+    <field name="tag" id="18" type="OrderTag"/>
+  </sbe:message>
+  <!-- It begins as a ReplaceOrder does. -->
+  <sbe:message name="ReplaceStop" id="7" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="deadline" id="2" type="int64"/>
+    <field name="orderRef" id="3" type="int64"/>
+    <field name="price" id="4" type="int64"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="triggerPrice" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="CancelAccountOrder" id="8" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="orderRef" id="2" type="int64"/>
+    <field name="sessionId" id="3" type="int32"/>
+    <field name="tag" id="4" type="OrderTag"/>
+  </sbe:message>
+  <!-- It begins as a ReplaceStop does. -->
+  <sbe:message name="ReplaceAccountOrder" id="12" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="deadline" id="2" type="int64"/>
+    <field name="orderRef" id="3" type="int64"/>
+    <field name="price" id="4" type="int64"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="triggerPrice" id="6" type="int64"/>
+    <field name="sessionId" id="7" type="int32"/>
+    <field name="tag" id="8" type="OrderTag"/>
+  </sbe:message>
+  <!-- The bids come first. The block may end after the last entry that is used. -->
+  <sbe:message name="MassQuote" id="9" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="deadline" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="selfTradeRule" id="4" type="SelfTradeRule"/>
+    <field name="postOnly" id="5" type="Flag"/>
+    <field name="bids" id="6" type="uint8"/>
+    <field name="asks" id="7" type="uint8"/>
+    <field name="entries" id="8" type="QuoteEntries"/>
+  </sbe:message>
+  <sbe:message name="SetProtection" id="10" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="windowMillis" id="2" type="int32"/>
+    <field name="maxFills" id="3" type="int32"/>
+    <field name="maxNotional" id="4" type="int64"/>
+  </sbe:message>
+  <sbe:message name="CancelAfter" id="11" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="millis" id="2" type="int32"/>
   </sbe:message>
 
   <!-- What a front end sequences in place of a new order or a replace that it could not admit in time. -->
@@ -263,6 +367,7 @@
     <field name="feeds" id="29" type="FeedIds" sinceVersion="3"/>
     <field name="quorum" id="30" type="uint8" sinceVersion="3"/>
     <field name="allowFewerFeeds" id="31" type="Flag" sinceVersion="3"/>
+    <field name="auctionEndsAt" id="32" type="int64" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="OpenAccount" id="22">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -282,6 +387,8 @@
     <field name="credential" id="8" type="CredentialBytes"/>
     <field name="firmBps" id="9" type="int16"/>
     <field name="ordersOnly" id="10" type="Flag" sinceVersion="3"/>
+    <field name="readOnly" id="11" type="Flag" sinceVersion="4"/>
+    <field name="keyNonce" id="12" type="int64" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="OpenClearingSession" id="36" sinceVersion="3">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -327,6 +434,11 @@
     <field name="instrumentId" id="2" type="int16"/>
     <field name="status" id="3" type="InstrumentStatus"/>
   </sbe:message>
+  <sbe:message name="StartAuction" id="44" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="endsAt" id="2" type="int64"/>
+    <field name="books" id="3" type="BookSet"/>
+  </sbe:message>
   <sbe:message name="BlockAccount" id="29">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>
@@ -344,6 +456,9 @@
   <sbe:message name="FinaliseVersion" id="49" sinceVersion="3">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="clusterVersion" id="2" type="uint16"/>
+  </sbe:message>
+  <sbe:message name="PrepareRollback" id="47" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="SetWitness" id="31">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -383,6 +498,44 @@
     <field name="maxPrice" id="3" type="int64"/>
     <field name="maxQuantity" id="4" type="int64"/>
     <field name="maxOpenInterest" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="AmendInstrument" id="43" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int16"/>
+    <field name="expectedAmendments" id="3" type="int32"/>
+    <field name="symbol" id="4" type="Symbol"/>
+    <field name="tickSize" id="5" type="int64"/>
+    <field name="lotSize" id="6" type="int64"/>
+    <field name="maxPrice" id="7" type="int64"/>
+    <field name="maxQuantity" id="8" type="int64"/>
+    <field name="minNotional" id="9" type="int64"/>
+    <field name="maxNotional" id="10" type="int64"/>
+    <field name="bandBps" id="11" type="int16"/>
+    <field name="makerFeeBps" id="12" type="int16"/>
+    <field name="takerFeeBps" id="13" type="int16"/>
+    <field name="initialMarginBps" id="14" type="int16"/>
+    <field name="maintenanceMarginBps" id="15" type="int16"/>
+    <field name="liquidationFeeBps" id="16" type="int16"/>
+    <field name="fundingIntervalSeconds" id="17" type="int32"/>
+    <field name="indexTimeoutMillis" id="18" type="int32"/>
+    <field name="indexStepBps" id="19" type="int16"/>
+    <field name="tierQuantity" id="20" type="int64"/>
+    <field name="maxOpenInterest" id="21" type="int64"/>
+    <field name="impactNotional" id="22" type="int64"/>
+  </sbe:message>
+  <sbe:message name="AmendAccount" id="38" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="maxOpenOrders" id="3" type="int32"/>
+    <field name="maxIcebergs" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="AmendSession" id="39" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="cancelOnDisconnect" id="3" type="Flag"/>
+    <field name="ordersPerSecond" id="4" type="int32"/>
+    <field name="burst" id="5" type="int32"/>
+    <field name="firmBps" id="6" type="int16"/>
   </sbe:message>
   <sbe:message name="FreezeWithdrawals" id="45" sinceVersion="3">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -432,6 +585,9 @@
   </sbe:message>
   <sbe:message name="RiskAlive" id="79" sinceVersion="3">
     <field name="seenTime" id="1" type="int64" description="The venue time of the state that the risk replica has just looked at"/>
+  </sbe:message>
+  <!-- From a witness, while a book has follow-up work. -->
+  <sbe:message name="Proceed" id="86" sinceVersion="4">
   </sbe:message>
   <sbe:message name="ReserveClearingNumber" id="66">
     <field name="sessionId" id="1" type="int32"/>
@@ -503,6 +659,8 @@
     <field name="clientOrderId" id="3" type="int64"/>
     <field name="reason" id="4" type="RejectReason"/>
     <field name="detail" id="5" type="int64"/>
+    <field name="allowed" id="6" type="int64" sinceVersion="4"/>
+    <field name="actual" id="7" type="int64" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="OrderAccepted" id="103">
     <field name="sequence" id="1" type="int64"/>
@@ -512,6 +670,23 @@
     <field name="side" id="5" type="Side"/>
     <field name="price" id="6" type="int64"/>
     <field name="quantity" id="7" type="int64"/>
+  </sbe:message>
+  <!-- The outcome of an ExtendedOrder. It begins as an OrderAccepted does. -->
+  <sbe:message name="ExtendedOrderAccepted" id="115" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="instrumentId" id="4" type="int16"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="quantity" id="7" type="int64"/>
+    <field name="triggerKind" id="8" type="TriggerKind"/>
+    <field name="triggerSource" id="9" type="TriggerSource"/>
+    <field name="triggerPrice" id="10" type="int64"/>
+    <field name="pairedWith" id="11" type="int64"/>
+    <field name="expiresAt" id="12" type="int64"/>
+    <field name="quoteAmount" id="13" type="int64"/>
+    <field name="tag" id="14" type="OrderTag"/>
   </sbe:message>
   <sbe:message name="OrderFilled" id="104">
     <field name="sequence" id="1" type="int64"/>
@@ -560,6 +735,13 @@
     <field name="time" id="2" type="int64"/>
     <field name="clientOrderId" id="3" type="int64"/>
   </sbe:message>
+  <sbe:message name="DoneForOrder" id="119" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="sessionId" id="5" type="int32"/>
+  </sbe:message>
   <sbe:message name="Liquidated" id="109">
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
@@ -596,6 +778,30 @@
     <field name="clientOrderId" id="3" type="int64"/>
     <field name="balances" id="4" type="int16"/>
     <field name="positions" id="5" type="int16"/>
+  </sbe:message>
+  <!-- The refusal is 0 unless the order is cancelled for it. -->
+  <sbe:message name="OrderTriggered" id="116" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="refusal" id="7" type="RejectReason"/>
+  </sbe:message>
+  <sbe:message name="QuoteAccepted" id="117" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="instrumentId" id="4" type="int16"/>
+    <field name="refusals" id="5" type="QuoteRefusals"/>
+  </sbe:message>
+  <sbe:message name="ProtectionTripped" id="118" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="fills" id="4" type="int32"/>
+    <field name="notional" id="5" type="int64"/>
   </sbe:message>
 
   <!-- Market data. The number counts one instrument's messages from 1. -->
@@ -643,6 +849,42 @@
     <field name="quantity" id="8" type="int64"/>
     <field name="levelQuantity" id="9" type="int64"/>
     <field name="executionId" id="10" type="int64"/>
+  </sbe:message>
+  <sbe:message name="InstrumentAmended" id="154" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="amendments" id="5" type="int32"/>
+    <field name="symbol" id="6" type="Symbol"/>
+    <field name="tickSize" id="7" type="int64"/>
+    <field name="lotSize" id="8" type="int64"/>
+    <field name="maxPrice" id="9" type="int64"/>
+    <field name="maxQuantity" id="10" type="int64"/>
+    <field name="minNotional" id="11" type="int64"/>
+    <field name="maxNotional" id="12" type="int64"/>
+    <field name="bandBps" id="13" type="int16"/>
+    <field name="makerFeeBps" id="14" type="int16"/>
+    <field name="takerFeeBps" id="15" type="int16"/>
+    <field name="initialMarginBps" id="16" type="int16"/>
+    <field name="maintenanceMarginBps" id="17" type="int16"/>
+    <field name="liquidationFeeBps" id="18" type="int16"/>
+    <field name="fundingIntervalSeconds" id="19" type="int32"/>
+    <field name="indexTimeoutMillis" id="20" type="int32"/>
+    <field name="indexStepBps" id="21" type="int16"/>
+    <field name="tierQuantity" id="22" type="int64"/>
+    <field name="maxOpenInterest" id="23" type="int64"/>
+    <field name="impactNotional" id="24" type="int64"/>
+  </sbe:message>
+  <sbe:message name="AuctionUpdate" id="155" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="volume" id="6" type="int64"/>
+    <field name="imbalance" id="7" type="int64"/>
+    <field name="endsAt" id="8" type="int64"/>
   </sbe:message>
 
   <!-- A clearing session's stream, which drop copy turns into FIX. -->
@@ -822,6 +1064,13 @@
     <field name="minSequence" id="2" type="int64"/>
     <field name="reference" id="3" type="int64"/>
   </sbe:message>
+  <sbe:message name="OrdersQuery" id="234" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="afterOrderId" id="4" type="int64"/>
+    <field name="tag" id="5" type="OrderTag"/>
+  </sbe:message>
   <sbe:message name="QueryAnswered" id="240">
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
@@ -933,5 +1182,27 @@
     <field name="sessionId" id="6" type="int32"/>
     <field name="sequence" id="7" type="int64"/>
     <field name="time" id="8" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderReport" id="250" sinceVersion="4">
+    <field name="orderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="orderRef" id="3" type="int64"/>
+    <field name="instrumentId" id="4" type="int16"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="orderType" id="6" type="OrderType"/>
+    <field name="timeInForce" id="7" type="TimeInForce"/>
+    <field name="reduceOnly" id="8" type="Flag"/>
+    <field name="price" id="9" type="int64"/>
+    <field name="openQuantity" id="10" type="int64"/>
+    <field name="filledQuantity" id="11" type="int64"/>
+    <field name="filledValue" id="12" type="int64"/>
+    <field name="displayQuantity" id="13" type="int64"/>
+    <field name="triggerKind" id="14" type="TriggerKind"/>
+    <field name="triggerSource" id="15" type="TriggerSource"/>
+    <field name="triggerPrice" id="16" type="int64"/>
+    <field name="pairedWith" id="17" type="int64"/>
+    <field name="expiresAt" id="18" type="int64"/>
+    <field name="quoteAmount" id="19" type="int64"/>
+    <field name="tag" id="20" type="OrderTag"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -258,8 +258,9 @@ final class Requests {
                 ReplaceOrderDecoder.BLOCK_LENGTH,
                 traders,
                 id -> entry.onReplace(ticket, id, replace));
-        route(
+        routeExtended(
                 MassCancelDecoder.TEMPLATE_ID,
+                MassCancelDecoder.wholeAccountEncodingOffset(),
                 MassCancelDecoder.BLOCK_LENGTH,
                 traders,
                 id -> massCancels.onMassCancel(session, id, massCancel, barred));
@@ -271,15 +272,14 @@ final class Requests {
                 ListAssetDecoder.BLOCK_LENGTH,
                 new ListAssetDecoder()::wrap,
                 markets::onListAsset);
-        Handler list = withDone(input.bind(new ListInstrumentDecoder()::wrap), markets::onListInstrument);
-        int observedAt = ListInstrumentDecoder.observedAtEncodingOffset();
-        int feeds = ListInstrumentDecoder.feedsEncodingOffset();
-        templates[ListInstrumentDecoder.TEMPLATE_ID] =
-                new Template(observedAt, ListInstrumentDecoder.BLOCK_LENGTH, bit(SessionKind.Operator), id -> {
-                    input.zeroIfAbsent(observedAt, feeds);
-                    input.zeroIfAbsent(feeds, ListInstrumentDecoder.BLOCK_LENGTH);
-                    return list.on(id);
-                });
+        routeExtended(
+                ListInstrumentDecoder.TEMPLATE_ID,
+                bit(SessionKind.Operator),
+                withDone(input.bind(new ListInstrumentDecoder()::wrap), markets::onListInstrument),
+                ListInstrumentDecoder.observedAtEncodingOffset(),
+                ListInstrumentDecoder.feedsEncodingOffset(),
+                ListInstrumentDecoder.auctionEndsAtEncodingOffset(),
+                ListInstrumentDecoder.BLOCK_LENGTH);
         operator(
                 SetFeedsDecoder.TEMPLATE_ID,
                 SetFeedsDecoder.BLOCK_LENGTH,
@@ -318,10 +318,11 @@ final class Requests {
                 members::onOpenAccount);
         routeExtended(
                 OpenSessionDecoder.TEMPLATE_ID,
-                OpenSessionDecoder.ordersOnlyEncodingOffset(),
-                OpenSessionDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Operator),
-                withDone(input.bind(new OpenSessionDecoder()::wrap), members::onOpenSession));
+                withDone(input.bind(new OpenSessionDecoder()::wrap), members::onOpenSession),
+                OpenSessionDecoder.ordersOnlyEncodingOffset(),
+                OpenSessionDecoder.readOnlyEncodingOffset(),
+                OpenSessionDecoder.BLOCK_LENGTH);
         ChangeCredentialDecoder change = input.bind(new ChangeCredentialDecoder()::wrap);
         route(
                 ChangeCredentialDecoder.TEMPLATE_ID,
@@ -416,8 +417,15 @@ final class Requests {
 
     /** For a message whose last field came after version 1 of the schema. */
     private void routeExtended(int templateId, int lastField, int blockLength, int senders, Handler handler) {
-        templates[templateId] = new Template(lastField, blockLength, senders, clientOrderId -> {
-            input.zeroIfAbsent(lastField, blockLength);
+        routeExtended(templateId, senders, handler, lastField, blockLength);
+    }
+
+    /** @param lengths each that its block has had, from the first to the present one */
+    private void routeExtended(int templateId, int senders, Handler handler, int... lengths) {
+        templates[templateId] = new Template(lengths[0], lengths[lengths.length - 1], senders, clientOrderId -> {
+            for (int next = 1; next < lengths.length; next++) {
+                input.zeroIfAbsent(lengths[next - 1], lengths[next]);
+            }
             return handler.on(clientOrderId);
         });
     }

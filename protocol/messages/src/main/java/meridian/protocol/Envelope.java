@@ -2,16 +2,21 @@ package meridian.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ShedEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -57,7 +62,7 @@ public final class Envelope {
         return request.getLong(offset + REQUEST_ID_OFFSET, LITTLE_ENDIAN);
     }
 
-    /** Whether this is a new order or a replace, the requests that have a deadline, and leaves it at 0. */
+    /** Whether this is a new order, a replace or a mass quote, the requests that have a deadline, and leaves it at 0. */
     public static boolean lacksDeadline(DirectBuffer request, int offset, int length) {
         return takesDeadline(request, offset, length) && request.getLong(offset + DEADLINE_OFFSET) == 0;
     }
@@ -68,9 +73,15 @@ public final class Envelope {
     }
 
     private static boolean takesDeadline(DirectBuffer request, int offset, int length) {
-        int templateId = templateId(request, offset);
-        return (templateId == NewOrderDecoder.TEMPLATE_ID || templateId == ReplaceOrderDecoder.TEMPLATE_ID)
-                && length >= DEADLINE_OFFSET + Long.BYTES;
+        return switch (templateId(request, offset)) {
+            case NewOrderDecoder.TEMPLATE_ID,
+                    ReplaceOrderDecoder.TEMPLATE_ID,
+                    ExtendedOrderDecoder.TEMPLATE_ID,
+                    ReplaceStopDecoder.TEMPLATE_ID,
+                    ReplaceAccountOrderDecoder.TEMPLATE_ID,
+                    MassQuoteDecoder.TEMPLATE_ID -> length >= DEADLINE_OFFSET + Long.BYTES;
+            default -> false;
+        };
     }
 
     /** Whether a front end may sequence a {@code Shed} in place of this request. A cancel is never shed. */
@@ -80,13 +91,16 @@ public final class Envelope {
 
     public static boolean isCancel(DirectBuffer request, int offset) {
         int templateId = templateId(request, offset);
-        return templateId == CancelOrderDecoder.TEMPLATE_ID || templateId == MassCancelDecoder.TEMPLATE_ID;
+        return templateId == CancelOrderDecoder.TEMPLATE_ID
+                || templateId == MassCancelDecoder.TEMPLATE_ID
+                || templateId == CancelAccountOrderDecoder.TEMPLATE_ID;
     }
 
     /** Whether it is a reduce-only order. Only the core knows whether it does reduce anything. */
     public static boolean isClose(DirectBuffer request, int offset, int length) {
         int flag = HEADER_BYTES + NewOrderDecoder.reduceOnlyEncodingOffset();
-        return templateId(request, offset) == NewOrderDecoder.TEMPLATE_ID
+        int templateId = templateId(request, offset);
+        return (templateId == NewOrderDecoder.TEMPLATE_ID || templateId == ExtendedOrderDecoder.TEMPLATE_ID)
                 && length > flag
                 && request.getByte(offset + flag) == Flag.Yes.value();
     }

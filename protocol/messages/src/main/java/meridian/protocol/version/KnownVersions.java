@@ -1,8 +1,69 @@
 package meridian.protocol.version;
 
+import meridian.protocol.sbe.AmendAccountEncoder;
+import meridian.protocol.sbe.AmendInstrumentEncoder;
+import meridian.protocol.sbe.AmendSessionEncoder;
+import meridian.protocol.sbe.AuctionUpdateEncoder;
+import meridian.protocol.sbe.CancelAccountOrderEncoder;
+import meridian.protocol.sbe.CancelAfterEncoder;
+import meridian.protocol.sbe.DoneForOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.InstrumentAmendedEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MassQuoteEncoder;
+import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.OrderReportEncoder;
+import meridian.protocol.sbe.OrderTriggeredEncoder;
+import meridian.protocol.sbe.OrdersQueryEncoder;
+import meridian.protocol.sbe.PrepareRollbackEncoder;
+import meridian.protocol.sbe.ProceedEncoder;
+import meridian.protocol.sbe.ProtectionTrippedEncoder;
+import meridian.protocol.sbe.QuoteAcceptedEncoder;
+import meridian.protocol.sbe.RejectedEncoder;
+import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
+import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.SetProtectionEncoder;
+import meridian.protocol.sbe.StartAuctionEncoder;
+
 /** The one place that says what each cluster version adds. docs/versions.md shows how to add one. */
 public final class KnownVersions {
-    public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2));
+    private static final ClusterVersion FOUR = new ClusterVersion(4, 2)
+            // Follow-up work and rollback.
+            .withMessage(ProceedEncoder.TEMPLATE_ID)
+            .withMessage(PrepareRollbackEncoder.TEMPLATE_ID)
+            // Stops.
+            .withMessage(ExtendedOrderEncoder.TEMPLATE_ID)
+            .withMessage(ExtendedOrderAcceptedEncoder.TEMPLATE_ID)
+            .withMessage(ReplaceStopEncoder.TEMPLATE_ID)
+            .withMessage(OrderTriggeredEncoder.TEMPLATE_ID)
+            // Tags, lists and keys.
+            .withMessage(CancelAccountOrderEncoder.TEMPLATE_ID)
+            .withMessage(ReplaceAccountOrderEncoder.TEMPLATE_ID)
+            .withMessage(DoneForOrderEncoder.TEMPLATE_ID)
+            .withMessage(OrdersQueryEncoder.TEMPLATE_ID)
+            .withMessage(OrderReportEncoder.TEMPLATE_ID)
+            .withFields(MassCancelEncoder.TEMPLATE_ID, MassCancelEncoder.wholeAccountEncodingOffset())
+            .withFields(OpenSessionEncoder.TEMPLATE_ID, OpenSessionEncoder.readOnlyEncodingOffset())
+            .withFields(RejectedEncoder.TEMPLATE_ID, RejectedEncoder.allowedEncodingOffset())
+            // Amendments.
+            .withMessage(AmendInstrumentEncoder.TEMPLATE_ID)
+            .withMessage(AmendAccountEncoder.TEMPLATE_ID)
+            .withMessage(AmendSessionEncoder.TEMPLATE_ID)
+            .withMessage(InstrumentAmendedEncoder.TEMPLATE_ID)
+            // Market makers.
+            .withMessage(MassQuoteEncoder.TEMPLATE_ID)
+            .withMessage(QuoteAcceptedEncoder.TEMPLATE_ID)
+            .withMessage(SetProtectionEncoder.TEMPLATE_ID)
+            .withMessage(ProtectionTrippedEncoder.TEMPLATE_ID)
+            .withMessage(CancelAfterEncoder.TEMPLATE_ID)
+            // Auctions.
+            .withMessage(StartAuctionEncoder.TEMPLATE_ID)
+            .withMessage(AuctionUpdateEncoder.TEMPLATE_ID)
+            .withFields(ListInstrumentEncoder.TEMPLATE_ID, ListInstrumentEncoder.auctionEndsAtEncodingOffset());
+
+    public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR);
 
     private KnownVersions() {}
 }
