@@ -178,7 +178,7 @@ class ReleaseUpgradeTest {
         assertThat(activate().status()).isZero();
         meridian("cluster-version --finalise " + version);
         if (newerHome.endsWith("next-version")) {
-            outside.run(newerHome, "tag-account " + ExampleVenue.ALICE + " 7");
+            outside.run(newerHome, "badge-account " + ExampleVenue.ALICE + " 7");
         }
         meridian("order buy 0.01 BTC-USD 59000");
         meridian("snapshot");

@@ -311,16 +311,16 @@ public final class Core extends ExchangeView implements RecordHandler {
         return restored(state, Snapshot.read(state.store, known, in), handler);
     }
 
-    /** For a migration: the source has every table and column that {@link #writeTables} would give. */
+    /** For a migration: the source has every table and column of the first cluster version. */
     public static Core of(NamedTables.Source tables, long chainValue, OutputHandler handler) {
         State state = new State();
-        NamedTables.read(state.store, tables);
+        NamedTables.read(state.store, new SavedColumns(state.version.known(), ClusterVersions.FIRST), tables);
         return restored(state, chainValue, handler);
     }
 
     /** Hands over what a snapshot would hold, secrets included. */
     public void writeTables(NamedTables.Sink tables) {
-        NamedTables.write(state.store, tables);
+        NamedTables.write(state.store, savedColumns(), tables);
     }
 
     private static Core restored(State state, long chainValue, OutputHandler handler) {

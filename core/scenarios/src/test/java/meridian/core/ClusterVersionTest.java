@@ -61,7 +61,7 @@ class ClusterVersionTest {
 
     @BeforeEach
     void openTheVenue() {
-        send.genesis(1);
+        send.genesis(1, 3);
         announce(send, Sender.NODE, 4);
     }
 
@@ -166,7 +166,7 @@ class ClusterVersionTest {
     void anOldBinaryStopsBeforeTheSwitchAndSaysWhy() {
         Core old = new Core(OLD, Cores.DEAF);
         Sender sequence = new Sender(old);
-        sequence.genesis(1);
+        sequence.genesis(1, 3);
         announce(sequence, Sender.NODE, 4);
         List<Long> before = List.of(core.sequence(), core.stateHash(), core.chain());
 

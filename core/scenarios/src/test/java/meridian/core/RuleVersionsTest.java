@@ -152,7 +152,7 @@ class RuleVersionsTest {
                 new ClusterVersions(new ClusterVersion(ClusterVersions.FIRST, unknown)),
                 (channel, key, number, message, offset, length) -> outputs.add(number));
         Sender sequence = new Sender(core);
-        sequence.genesis(1);
+        sequence.genesis(1, ClusterVersions.FIRST);
         sequence.listAsset(Exchange.DOLLARS, 0);
         sequence.listAsset(Exchange.COINS, 0);
         sequence.listing(Exchange.SPOT, InstrumentKind.Spot, Exchange.COINS, 100);

@@ -16,6 +16,7 @@ import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.version.KnownVersions;
 
 /** What is listed on the scratch venue, and who trades there. */
 final class ScratchMarket {
@@ -61,6 +62,7 @@ final class ScratchMarket {
 
     void found(Sequence sequence) {
         GenesisEncoder genesis = message.begin(new GenesisEncoder())
+                .clusterVersion(KnownVersions.ALL.newest())
                 .rules((short) Core.newestRules())
                 .putCredential(credential, 0, Credential.LENGTH);
         for (int index = 0; index < WITNESSES.length; index++) {

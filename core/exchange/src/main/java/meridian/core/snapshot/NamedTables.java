@@ -27,18 +27,36 @@ public final class NamedTables {
         RowHandler begin(String table, List<String> columns);
     }
 
-    /** Fills an empty store. */
-    public static void read(Store store, Source source) {
+    /** Fills an empty store. What later versions have added stays 0. */
+    public static void read(Store store, SavedColumns saved, Source source) {
         for (Table table : store.savedTables()) {
-            source.read(table.name(), columnNames(table), table::restore);
-            table.finishRestoring();
+            List<Column> columns = saved.of(table);
+            if (!columns.isEmpty()) {
+                source.read(table.name(), names(columns), restoring(table, columns));
+                table.finishRestoring();
+            }
         }
     }
 
-    public static void write(Store store, Sink sink) {
+    /** For rows that have only those of the table's columns. */
+    private static RowHandler restoring(Table table, List<Column> columns) {
+        int[] places = columns.stream().mapToInt(table.columns()::indexOf).toArray();
+        long[] whole = new long[table.columns().size()];
+        return (key, values) -> {
+            for (int index = 0; index < places.length; index++) {
+                whole[places[index]] = values[index];
+            }
+            table.restore(key, whole);
+        };
+    }
+
+    public static void write(Store store, SavedColumns saved, Sink sink) {
         for (Table table : store.savedTables()) {
-            List<Column> columns = table.columns();
-            RowHandler rows = sink.begin(table.name(), columnNames(table));
+            List<Column> columns = saved.of(table);
+            if (columns.isEmpty()) {
+                continue;
+            }
+            RowHandler rows = sink.begin(table.name(), names(columns));
             long[] values = new long[columns.size()];
             table.forEach(row -> {
                 if (!table.isBlank(row)) {
@@ -49,7 +67,7 @@ public final class NamedTables {
         }
     }
 
-    private static List<String> columnNames(Table table) {
-        return table.columns().stream().map(Column::name).toList();
+    private static List<String> names(List<Column> columns) {
+        return columns.stream().map(Column::name).toList();
     }
 }

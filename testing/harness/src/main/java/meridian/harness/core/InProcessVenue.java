@@ -22,6 +22,7 @@ import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.version.KnownVersions;
 import meridian.reference.check.Messages;
 import meridian.risk.liquidation.Proposer;
 import org.agrona.DirectBuffer;
@@ -55,7 +56,10 @@ final class InProcessVenue implements Proposer {
     InProcessVenue(Tape.Writer tape, TraderResponses responses) {
         this.tape = tape;
         this.responses = responses;
-        cleared(new GenesisEncoder()).rules((short) Core.newestRules()).witnesses(0, (short) NODE_ID);
+        cleared(new GenesisEncoder())
+                .clusterVersion(KnownVersions.ALL.newest())
+                .rules((short) Core.newestRules())
+                .witnesses(0, (short) NODE_ID);
         apply(RecordKind.SERVICE, NODE_ID, scratch, scratchLength());
     }
 
