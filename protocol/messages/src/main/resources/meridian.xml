@@ -90,7 +90,6 @@
       <validValue name="DisksFull">16</validValue>
       <validValue name="PairedOrder" sinceVersion="4">17</validValue>
       <validValue name="TriggerRefused" sinceVersion="4">18</validValue>
-      <validValue name="TermsChanged" sinceVersion="4">19</validValue>
       <validValue name="Protection" sinceVersion="4">20</validValue>
       <validValue name="TimerExpired" sinceVersion="4">21</validValue>
       <validValue name="Expired" sinceVersion="4">22</validValue>
@@ -160,7 +159,6 @@
       <validValue name="OrderTriggered" sinceVersion="4">74</validValue>
       <validValue name="DuplicateTag" sinceVersion="4">75</validValue>
       <validValue name="StaleAmendment" sinceVersion="4">76</validValue>
-      <validValue name="AmendmentUnfinished" sinceVersion="4">77</validValue>
       <validValue name="MarginStepTooLarge" sinceVersion="4">78</validValue>
       <validValue name="CrossedQuote" sinceVersion="4">79</validValue>
       <validValue name="ProtectionTripped" sinceVersion="4">80</validValue>
@@ -212,6 +210,12 @@
       <validValue name="HistoryLost">8</validValue>
       <validValue name="UnknownQuery">9</validValue>
       <validValue name="UnknownOrder" sinceVersion="4">10</validValue>
+    </enum>
+    <enum name="OrderStatus" encodingType="uint8">
+      <validValue name="Resting">1</validValue>
+      <validValue name="Waiting">2</validValue>
+      <validValue name="Filled">3</validValue>
+      <validValue name="Cancelled">4</validValue>
     </enum>
     <enum name="TriggerKind" encodingType="uint8">
       <validValue name="None">0</validValue>
@@ -503,7 +507,6 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int16"/>
     <field name="expectedAmendments" id="3" type="int32"/>
-    <field name="symbol" id="4" type="Symbol"/>
     <field name="tickSize" id="5" type="int64"/>
     <field name="lotSize" id="6" type="int64"/>
     <field name="maxPrice" id="7" type="int64"/>
@@ -856,7 +859,6 @@
     <field name="instrumentId" id="3" type="int16"/>
     <field name="number" id="4" type="int64"/>
     <field name="amendments" id="5" type="int32"/>
-    <field name="symbol" id="6" type="Symbol"/>
     <field name="tickSize" id="7" type="int64"/>
     <field name="lotSize" id="8" type="int64"/>
     <field name="maxPrice" id="9" type="int64"/>
@@ -1064,12 +1066,38 @@
     <field name="minSequence" id="2" type="int64"/>
     <field name="reference" id="3" type="int64"/>
   </sbe:message>
+  <!-- These three begin as an AccountQuery does. -->
   <sbe:message name="OrdersQuery" id="234" sinceVersion="4">
     <field name="queryId" id="1" type="int64"/>
     <field name="minSequence" id="2" type="int64"/>
     <field name="accountId" id="3" type="int32"/>
-    <field name="afterOrderId" id="4" type="int64"/>
-    <field name="tag" id="5" type="OrderTag"/>
+    <field name="instrumentId" id="4" type="int16"/>
+    <field name="afterSessionId" id="5" type="int32"/>
+    <field name="afterInstrumentId" id="6" type="int16"/>
+    <field name="afterOrderId" id="7" type="int64"/>
+    <field name="afterOrderRef" id="8" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderQuery" id="236" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="sessionId" id="5" type="int32"/>
+    <field name="tag" id="6" type="OrderTag"/>
+  </sbe:message>
+  <sbe:message name="ApiKeysQuery" id="237" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="accountId" id="3" type="int32"/>
+  </sbe:message>
+  <!-- Which of the next accounts would be below maintenance margin under these terms. -->
+  <sbe:message name="MarginQuery" id="238" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="maintenanceMarginBps" id="4" type="int16"/>
+    <field name="tierQuantity" id="5" type="int64"/>
+    <field name="firstAccountId" id="6" type="int32"/>
   </sbe:message>
   <sbe:message name="QueryAnswered" id="240">
     <field name="sequence" id="1" type="int64"/>
@@ -1150,6 +1178,7 @@
     <field name="feeds" id="34" type="FeedIds" sinceVersion="3"/>
     <field name="quorum" id="35" type="uint8" sinceVersion="3"/>
     <field name="freshFeeds" id="36" type="uint8" sinceVersion="3" description="Bit n is set if the feed in place n has a fresh price"/>
+    <field name="amendments" id="37" type="int32" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="VenueReport" id="247">
     <field name="rules" id="1" type="uint8"/>
@@ -1172,6 +1201,14 @@
     <field name="sessionId" id="1" type="int32"/>
     <field name="kind" id="2" type="SessionKind"/>
     <field name="loggedIn" id="3" type="Flag" sinceVersion="3"/>
+    <field name="accountId" id="4" type="int32" sinceVersion="4"/>
+    <field name="disabled" id="5" type="Flag" sinceVersion="4"/>
+    <field name="readOnly" id="6" type="Flag" sinceVersion="4"/>
+    <field name="keyNonce" id="7" type="int64" sinceVersion="4"/>
+    <field name="cancelOnDisconnect" id="8" type="Flag" sinceVersion="4"/>
+    <field name="ordersPerSecond" id="9" type="int32" sinceVersion="4"/>
+    <field name="burst" id="10" type="int32" sinceVersion="4"/>
+    <field name="firmBps" id="11" type="int16" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="TransferReport" id="254" sinceVersion="3">
     <field name="reference" id="1" type="int64"/>
@@ -1189,20 +1226,28 @@
     <field name="orderRef" id="3" type="int64"/>
     <field name="instrumentId" id="4" type="int16"/>
     <field name="side" id="5" type="Side"/>
-    <field name="orderType" id="6" type="OrderType"/>
-    <field name="timeInForce" id="7" type="TimeInForce"/>
-    <field name="reduceOnly" id="8" type="Flag"/>
-    <field name="price" id="9" type="int64"/>
-    <field name="openQuantity" id="10" type="int64"/>
-    <field name="filledQuantity" id="11" type="int64"/>
-    <field name="filledValue" id="12" type="int64"/>
-    <field name="displayQuantity" id="13" type="int64"/>
-    <field name="triggerKind" id="14" type="TriggerKind"/>
-    <field name="triggerSource" id="15" type="TriggerSource"/>
-    <field name="triggerPrice" id="16" type="int64"/>
-    <field name="pairedWith" id="17" type="int64"/>
-    <field name="expiresAt" id="18" type="int64"/>
-    <field name="quoteAmount" id="19" type="int64"/>
-    <field name="tag" id="20" type="OrderTag"/>
+    <field name="status" id="6" type="OrderStatus"/>
+    <field name="orderType" id="7" type="OrderType"/>
+    <field name="timeInForce" id="8" type="TimeInForce"/>
+    <field name="reduceOnly" id="9" type="Flag"/>
+    <field name="price" id="10" type="int64"/>
+    <field name="quantity" id="11" type="int64"/>
+    <field name="openQuantity" id="12" type="int64"/>
+    <field name="filledQuantity" id="13" type="int64"/>
+    <field name="filledValue" id="14" type="int64"/>
+    <field name="displayQuantity" id="15" type="int64"/>
+    <field name="triggerKind" id="16" type="TriggerKind"/>
+    <field name="triggerSource" id="17" type="TriggerSource"/>
+    <field name="triggerPrice" id="18" type="int64"/>
+    <field name="pairedWith" id="19" type="int64"/>
+    <field name="expiresAt" id="20" type="int64"/>
+    <field name="tag" id="21" type="OrderTag"/>
+  </sbe:message>
+  <sbe:message name="MarginReport" id="251" sinceVersion="4">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="size" id="2" type="int64"/>
+    <field name="equity" id="3" type="int64"/>
+    <field name="maintenanceMargin" id="4" type="int64"/>
+    <field name="amendedMaintenanceMargin" id="5" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -3,6 +3,7 @@ package meridian.protocol.version;
 import meridian.protocol.sbe.AmendAccountEncoder;
 import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.AmendSessionEncoder;
+import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.AuctionUpdateEncoder;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
@@ -10,10 +11,14 @@ import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
+import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.MarginQueryEncoder;
+import meridian.protocol.sbe.MarginReportEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.OrderQueryEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.OrdersQueryEncoder;
@@ -24,6 +29,7 @@ import meridian.protocol.sbe.QuoteAcceptedEncoder;
 import meridian.protocol.sbe.RejectedEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
 
@@ -43,7 +49,10 @@ public final class KnownVersions {
             .withMessage(ReplaceAccountOrderEncoder.TEMPLATE_ID)
             .withMessage(DoneForOrderEncoder.TEMPLATE_ID)
             .withMessage(OrdersQueryEncoder.TEMPLATE_ID)
+            .withMessage(OrderQueryEncoder.TEMPLATE_ID)
             .withMessage(OrderReportEncoder.TEMPLATE_ID)
+            .withMessage(ApiKeysQueryEncoder.TEMPLATE_ID)
+            .withFields(SessionReportEncoder.TEMPLATE_ID, SessionReportEncoder.accountIdEncodingOffset())
             .withFields(MassCancelEncoder.TEMPLATE_ID, MassCancelEncoder.wholeAccountEncodingOffset())
             .withFields(OpenSessionEncoder.TEMPLATE_ID, OpenSessionEncoder.readOnlyEncodingOffset())
             .withFields(RejectedEncoder.TEMPLATE_ID, RejectedEncoder.allowedEncodingOffset())
@@ -52,6 +61,9 @@ public final class KnownVersions {
             .withMessage(AmendAccountEncoder.TEMPLATE_ID)
             .withMessage(AmendSessionEncoder.TEMPLATE_ID)
             .withMessage(InstrumentAmendedEncoder.TEMPLATE_ID)
+            .withMessage(MarginQueryEncoder.TEMPLATE_ID)
+            .withMessage(MarginReportEncoder.TEMPLATE_ID)
+            .withFields(InstrumentReportEncoder.TEMPLATE_ID, InstrumentReportEncoder.amendmentsEncodingOffset())
             // Market makers.
             .withMessage(MassQuoteEncoder.TEMPLATE_ID)
             .withMessage(QuoteAcceptedEncoder.TEMPLATE_ID)
