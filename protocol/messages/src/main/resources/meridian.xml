@@ -22,7 +22,7 @@
     <type name="AccountIds" primitiveType="int32" length="32" description="0 marks an unused place"/>
     <type name="BestLevels" primitiveType="int64" length="20" description="Best first; 0 marks an unused place"/>
     <type name="QuoteEntries" primitiveType="int64" length="40" description="A price and then a quantity for each entry"/>
-    <type name="QuoteRefusals" primitiveType="uint8" length="20" description="For each entry, 0 or a RejectReason"/>
+    <type name="QuoteResults" primitiveType="int64" length="20" description="For each entry, an order reference or the negative of a RejectReason"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="No">0</validValue>
       <validValue name="Yes">1</validValue>
@@ -310,17 +310,16 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="deadline" id="2" type="int64"/>
     <field name="instrumentId" id="3" type="int16"/>
-    <field name="selfTradeRule" id="4" type="SelfTradeRule"/>
-    <field name="postOnly" id="5" type="Flag"/>
-    <field name="bids" id="6" type="uint8"/>
-    <field name="asks" id="7" type="uint8"/>
-    <field name="entries" id="8" type="QuoteEntries"/>
+    <field name="bids" id="4" type="uint8"/>
+    <field name="asks" id="5" type="uint8"/>
+    <field name="entries" id="6" type="QuoteEntries"/>
   </sbe:message>
   <sbe:message name="SetProtection" id="10" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="windowMillis" id="2" type="int32"/>
     <field name="maxFills" id="3" type="int32"/>
     <field name="maxNotional" id="4" type="int64"/>
+    <field name="assetId" id="5" type="int16"/>
   </sbe:message>
   <sbe:message name="CancelAfter" id="11" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -792,12 +791,15 @@
     <field name="quantity" id="6" type="int64"/>
     <field name="refusal" id="7" type="RejectReason"/>
   </sbe:message>
+  <!-- The block ends after the last entry's result. -->
   <sbe:message name="QuoteAccepted" id="117" sinceVersion="4">
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
     <field name="clientOrderId" id="3" type="int64"/>
     <field name="instrumentId" id="4" type="int16"/>
-    <field name="refusals" id="5" type="QuoteRefusals"/>
+    <field name="bids" id="5" type="uint8"/>
+    <field name="asks" id="6" type="uint8"/>
+    <field name="results" id="7" type="QuoteResults"/>
   </sbe:message>
   <sbe:message name="ProtectionTripped" id="118" sinceVersion="4">
     <field name="sequence" id="1" type="int64"/>
