@@ -23,13 +23,14 @@ import meridian.operator.OperatorException;
 import meridian.platform.Daemons;
 import meridian.platform.net.Network;
 import meridian.protocol.RecordHandler;
+import meridian.reference.check.Checker;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.net.StreamReader;
 
 /**
  * Brings the sequence to the checker. Copying is cheap and must keep ahead of retention, so it goes on throughout.
- * Checking is not, so the copy waits in files while the phases run.
+ * Checking is not, so the copy waits in files while the phases run. The votes that reject a poisoned record are thus known before the checker comes to it.
  */
 public final class SequenceCopy implements AutoCloseable {
     private static final int FILE_BYTES = 16 << 20;
@@ -37,6 +38,8 @@ public final class SequenceCopy implements AutoCloseable {
     private static final long PATIENCE_NANOS = 60_000_000_000L;
 
     private final Path directory;
+    private final RecordHandler votes;
+    private final RecordCursor copied = new RecordCursor();
     private final ExecutorService threads = Executors.newFixedThreadPool(2, new Daemons("sequence-copy"));
     /** An empty element ends it. */
     private final BlockingQueue<Optional<Path>> files = new LinkedBlockingQueue<>();
@@ -50,9 +53,9 @@ public final class SequenceCopy implements AutoCloseable {
     private OutputStream out;
     private int fileBytes;
 
-    public SequenceCopy(
-            Supplier<Network> networks, List<InetSocketAddress> relays, Path directory, RecordHandler checker) {
+    public SequenceCopy(Supplier<Network> networks, List<InetSocketAddress> relays, Path directory, Checker checker) {
         this.directory = directory;
+        votes = checker.votes();
         copying = threads.submit(() -> copy(networks, relays));
         checking = threads.submit(() -> check(checker));
     }
@@ -98,6 +101,7 @@ public final class SequenceCopy implements AutoCloseable {
     }
 
     private void append(Block block) {
+        copied.open(block, block.firstSequence()).deliver(votes, Long.MAX_VALUE);
         try {
             if (out == null) {
                 file = directory.resolve("sequence-" + block.firstSequence());

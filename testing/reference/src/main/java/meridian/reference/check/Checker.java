@@ -64,6 +64,11 @@ public final class Checker implements RecordHandler, AutoCloseable {
         health.onOutput(channel, key, number, message, offset, length);
     }
 
+    /** Where an operator may have rejected a record, show the sequence to this first, on any one thread. */
+    public RecordHandler votes() {
+        return model.votes();
+    }
+
     /** The last record fed. */
     public long sequence() {
         return lastSequence;

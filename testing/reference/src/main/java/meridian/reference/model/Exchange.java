@@ -6,6 +6,7 @@ import static meridian.reference.model.Requests.TRADERS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
@@ -34,6 +35,7 @@ import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.RiskAliveDecoder;
@@ -58,6 +60,7 @@ public final class Exchange implements RecordHandler {
     final Venue venue = new Venue();
 
     private final Payload payload = new Payload();
+    private final RejectionVotes votes = new RejectionVotes();
     private final Outputs outputs;
     private final Requests requests;
     private final Cancelling cancelling;
@@ -126,7 +129,9 @@ public final class Exchange implements RecordHandler {
         cancelling.onRecord();
         Session session = venue.sessions.get(writerId);
         try {
-            if (kind == RecordKind.TICK) {
+            if (votes.reject(venue)) {
+                passOver(kind, session);
+            } else if (kind == RecordKind.TICK) {
                 cancelling.onTick();
                 delisting.onTick();
                 liquidation.onTick();
@@ -145,6 +150,11 @@ public final class Exchange implements RecordHandler {
         if (session == null || session.account == null) {
             venue.forgetTrust();
         }
+    }
+
+    /** Something to show the sequence to first. It must have had the votes that reject a record before the model has that record. */
+    public RecordHandler votes() {
+        return votes;
     }
 
     /** Something to show records to shortly before they are applied, which then takes less time. */
@@ -172,8 +182,24 @@ public final class Exchange implements RecordHandler {
         return Audit.unbackedMoney(venue);
     }
 
+    /** 0 before the first timeline. */
+    public long timelineId() {
+        return venue.timelineId;
+    }
+
+    public Set<Integer> witnesses() {
+        return Set.copyOf(venue.witnesses);
+    }
+
     public long timesReached(Case reached) {
         return venue.caseCounts[reached.ordinal()];
+    }
+
+    private static void passOver(RecordKind kind, Session session) {
+        if (kind == RecordKind.REQUEST && session != null) {
+            session.requests++;
+            throw new Rejection(RejectReason.RejectedByOperator, 0);
+        }
     }
 
     private void onSessionRecord(RecordKind kind, Session session, int length) {

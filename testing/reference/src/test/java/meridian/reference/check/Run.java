@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.protocol.Channel;
 import meridian.protocol.ClearingStream;
+import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
@@ -147,22 +148,27 @@ final class Run {
             moreToRecord.accept(even);
         }
         try (Checker checker = new Checker(directory, true, 0)) {
-            for (Sequenced record : sequence) {
-                checker.onRecord(
-                        record.number,
-                        record.timeNanos,
-                        record.kind,
-                        record.writerId,
-                        record.payload,
-                        0,
-                        record.payload.capacity());
-            }
+            play(checker.votes());
+            play(checker);
             return checker.judge(
                     new Evidence(files, recordedAfter, drainedThrough, unrecordedSessions, hashes, outages));
         }
     }
 
-    private void onRecord(
+    private void play(RecordHandler handler) {
+        for (Sequenced record : sequence) {
+            handler.onRecord(
+                    record.number,
+                    record.timeNanos,
+                    record.kind,
+                    record.writerId,
+                    record.payload,
+                    0,
+                    record.payload.capacity());
+        }
+    }
+
+    void onRecord(
             long number, long timeNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         Sequenced record = new Sequenced();
         record.number = number;

@@ -1,0 +1,44 @@
+package meridian.reference.model;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.RejectionVoteDecoder;
+import org.agrona.DirectBuffer;
+
+/** The votes that reject a poisoned record (section 9). They come after it, so this is shown the sequence ahead of the model, on any one thread. */
+final class RejectionVotes implements RecordHandler {
+    private record Motion(long sequence, long timelineId) {}
+
+    private final Map<Motion, Set<Integer>> voters = new ConcurrentHashMap<>();
+    private final Payload payload = new Payload();
+
+    @Override
+    public void onRecord(
+            long sequence, long timeNanos, RecordKind kind, int writerId, DirectBuffer buffer, int offset, int length) {
+        if (kind != RecordKind.SERVICE
+                || length < MessageHeaderDecoder.ENCODED_LENGTH + RejectionVoteDecoder.BLOCK_LENGTH) {
+            return;
+        }
+        payload.wrap(buffer, offset, length);
+        if (payload.isFramed() && payload.template() == RejectionVoteDecoder.TEMPLATE_ID) {
+            RejectionVoteDecoder vote = payload.read(new RejectionVoteDecoder());
+            if (vote.recordSequence() < sequence) {
+                voters.computeIfAbsent(
+                                new Motion(vote.recordSequence(), vote.timelineId()),
+                                first -> ConcurrentHashMap.newKeySet())
+                        .add(writerId);
+            }
+        }
+    }
+
+    /** Whether a majority of the present witnesses has voted against the record that the venue is at. */
+    boolean reject(Venue venue) {
+        Set<Integer> nodes = voters.isEmpty() ? null : voters.get(new Motion(venue.sequence, venue.timelineId));
+        return nodes != null
+                && 2 * nodes.stream().filter(venue.witnesses::contains).count() > venue.witnesses.size();
+    }
+}
