@@ -4,34 +4,51 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.AmendInstrumentDecoder;
+import meridian.protocol.sbe.AuctionUpdateDecoder;
 import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookOrderReducedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
+import meridian.protocol.sbe.CancelAccountOrderDecoder;
+import meridian.protocol.sbe.CancelAfterDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.DoneForOrderDecoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.InstrumentAmendedDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.LoggedOutDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassCancelledDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.PositionChangedDecoder;
+import meridian.protocol.sbe.ProtectionTrippedDecoder;
+import meridian.protocol.sbe.QuoteAcceptedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
 import meridian.protocol.sbe.StatementStartDecoder;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
@@ -48,6 +65,21 @@ public final class Messages {
             ReplaceOrderDecoder::new,
             MassCancelDecoder::new,
             ShedDecoder::new,
+            ExtendedOrderDecoder::new,
+            ReplaceStopDecoder::new,
+            CancelAccountOrderDecoder::new,
+            ReplaceAccountOrderDecoder::new,
+            MassQuoteDecoder::new,
+            SetProtectionDecoder::new,
+            CancelAfterDecoder::new,
+            AmendInstrumentDecoder::new,
+            ExtendedOrderAcceptedDecoder::new,
+            OrderTriggeredDecoder::new,
+            DoneForOrderDecoder::new,
+            QuoteAcceptedDecoder::new,
+            ProtectionTrippedDecoder::new,
+            InstrumentAmendedDecoder::new,
+            AuctionUpdateDecoder::new,
             LoggedInDecoder::new,
             LoggedOutDecoder::new,
             RejectedDecoder::new,
@@ -77,13 +109,25 @@ public final class Messages {
     public static String describe(DirectBuffer message) {
         for (Supplier<MessageDecoderFlyweight> supplier : DECODERS) {
             MessageDecoderFlyweight decoder = supplier.get();
-            if (decoder.sbeTemplateId() == template(message) && message.capacity() >= BODY + decoder.sbeBlockLength()) {
-                return read(decoder, message).toString().replaceFirst("\\(.*?\\):", " ");
+            if (decoder.sbeTemplateId() == template(message) && isWhole(decoder, message)) {
+                decoder.wrap(message, BODY, decoder.sbeBlockLength(), version(message));
+                return decoder.toString().replaceFirst("\\(.*?\\):", " ");
             }
         }
         byte[] bytes = new byte[message.capacity()];
         message.getBytes(0, bytes);
         return "template " + template(message) + " " + HexFormat.of().formatHex(bytes);
+    }
+
+    private static boolean isWhole(MessageDecoderFlyweight decoder, DirectBuffer message) {
+        int ofVersion = KnownVersions.ALL.blockLength(version(message), decoder.sbeTemplateId());
+        return ofVersion != ClusterVersions.ABSENT
+                && message.capacity() >= BODY + Math.min(ofVersion, decoder.sbeBlockLength());
+    }
+
+    private static int version(DirectBuffer message) {
+        int named = message.getShort(MessageHeaderDecoder.versionEncodingOffset());
+        return named == ClusterVersions.FIRST ? named : KnownVersions.ALL.newest();
     }
 
     /** -1 if there is no header. */
@@ -114,9 +158,15 @@ public final class Messages {
     }
 
     static boolean hasDeadline(DirectBuffer request) {
-        int template = template(request);
-        return (template == NewOrderDecoder.TEMPLATE_ID || template == ReplaceOrderDecoder.TEMPLATE_ID)
-                && request.capacity() >= DEADLINE + Long.BYTES;
+        return switch (template(request)) {
+            case NewOrderDecoder.TEMPLATE_ID,
+                    ReplaceOrderDecoder.TEMPLATE_ID,
+                    ExtendedOrderDecoder.TEMPLATE_ID,
+                    ReplaceStopDecoder.TEMPLATE_ID,
+                    ReplaceAccountOrderDecoder.TEMPLATE_ID,
+                    MassQuoteDecoder.TEMPLATE_ID -> request.capacity() >= DEADLINE + Long.BYTES;
+            default -> false;
+        };
     }
 
     static long deadline(DirectBuffer request) {

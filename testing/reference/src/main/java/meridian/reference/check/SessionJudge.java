@@ -3,6 +3,7 @@ package meridian.reference.check;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
@@ -94,7 +95,9 @@ final class SessionJudge implements Judge {
             sent.set((int) id);
             trial.sent.increment();
             int template = Messages.template(request);
-            boolean cancel = template == CancelOrderDecoder.TEMPLATE_ID || template == MassCancelDecoder.TEMPLATE_ID;
+            boolean cancel = template == CancelOrderDecoder.TEMPLATE_ID
+                    || template == MassCancelDecoder.TEMPLATE_ID
+                    || template == CancelAccountOrderDecoder.TEMPLATE_ID;
             pending.put(id, new Pending(timeNanos, invalid, cancel));
         }
     }

@@ -7,6 +7,8 @@ import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.SetVersionEncoder;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -52,7 +54,8 @@ final class Tape {
     }
 
     void send(RecordKind kind, int writerId, MessageEncoderFlyweight message) {
-        int length = HEADER + message.encodedLength();
+        int known = KnownVersions.ALL.blockLength(ClusterVersions.FIRST, message.sbeTemplateId());
+        int length = reframe(HEADER + Math.min(known, message.encodedLength()));
         length = dice.spoils() ? damage(length) : length;
         int template = buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset());
         if (template == SetVersionEncoder.TEMPLATE_ID
@@ -118,7 +121,7 @@ final class Tape {
     }
 
     private int reframe(int length) {
-        header.blockLength(length - HEADER);
+        header.wrap(buffer, 0).blockLength(length - HEADER);
         return length;
     }
 }

@@ -34,6 +34,7 @@ import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
@@ -115,6 +116,9 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new FinaliseVersionDecoder(), OPERATORS, governance::finaliseVersion);
         requests.thenDone(new SetWitnessDecoder(), OPERATORS, governance::setWitness);
         requests.on(new IndexPriceDecoder(), PRICE_SOURCES, prices::indexPrice);
+
+        requests.fromVersion(4);
+        requests.thenDone(new PrepareRollbackDecoder(), OPERATORS, request -> governance.prepareRollback());
     }
 
     @Override
@@ -125,7 +129,7 @@ public final class Exchange implements RecordHandler {
         venue.nowNanos = timeNanos;
         liquidation.onGapBetweenRecords(gapNanos);
         governance.onGapBetweenRecords(gapNanos);
-        payload.wrap(buffer, offset, length);
+        payload.wrap(buffer, offset, length, venue.version);
         cancelling.onRecord();
         Session session = venue.sessions.get(writerId);
         try {

@@ -25,8 +25,10 @@ import meridian.protocol.sbe.SetWitnessDecoder;
 
 /** The venue's own nodes, its witnesses and its rule versions (sections 9 and 10). */
 final class Governance {
+    static final int FIRST_VERSION = 3;
+
+    private static final int NEWEST_VERSION = 4;
     private static final int NEWEST_RULES = 2;
-    private static final int ONLY_CLUSTER_VERSION = 3;
     private static final int MAX_WITNESSES = 5;
     private static final long LIVE_NANOS = 5 * Numbers.SECOND;
 
@@ -50,7 +52,8 @@ final class Governance {
         if (venue.rules != 0 || genesis.rules() == 0) {
             return;
         }
-        moveTo(Math.max(genesis.clusterVersion(), ONLY_CLUSTER_VERSION));
+        moveTo(Math.max(genesis.clusterVersion(), FIRST_VERSION));
+        venue.finalVersion = venue.version;
         venue.rules = known(genesis.rules());
         venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1, 0));
         venue.sessions.get(1).setCredential(genesis::credential);
@@ -125,25 +128,33 @@ final class Governance {
         }
     }
 
-    /** With one version, that is always both active and final. */
     void setVersion(SetVersionDecoder request) {
         int wanted = request.clusterVersion();
-        require(between(wanted, ONLY_CLUSTER_VERSION, ONLY_CLUSTER_VERSION + 1), RejectReason.VersionOutOfReach);
-        if (wanted > ONLY_CLUSTER_VERSION) {
+        require(between(wanted, venue.finalVersion, venue.finalVersion + 1), RejectReason.VersionOutOfReach);
+        if (wanted > venue.version) {
             checkWitnessesAndLiveNodes(last -> last.newestVersion >= wanted, RejectReason.NodeLacksVersion);
         }
         moveTo(wanted);
+        venue.rollingBack = false;
     }
 
     void finaliseVersion(FinaliseVersionDecoder request) {
-        require(request.clusterVersion() == ONLY_CLUSTER_VERSION, RejectReason.VersionOutOfReach);
+        require(request.clusterVersion() == venue.version, RejectReason.VersionOutOfReach);
+        venue.finalVersion = venue.version;
+        venue.rollingBack = false;
+    }
+
+    void prepareRollback() {
+        require(venue.version > venue.finalVersion, RejectReason.VersionOutOfReach);
+        venue.rollingBack = true;
     }
 
     private void moveTo(int clusterVersion) {
-        if (clusterVersion != ONLY_CLUSTER_VERSION) {
+        if (clusterVersion > NEWEST_VERSION) {
             throw new IllegalStateException("record " + venue.sequence + " needs cluster version " + clusterVersion
                     + ", which the model lacks");
         }
+        venue.version = clusterVersion;
     }
 
     private void checkWitnessesAndLiveNodes(Predicate<Announcement> suffices, RejectReason otherwise) {

@@ -80,7 +80,7 @@ final class Markets {
 
     void setStatus(SetInstrumentStatusDecoder request) {
         Instrument instrument = venue.instrument(request.instrumentId());
-        require(Numbers.isKnown(request.status()), RejectReason.InvalidField);
+        require(request.status().compareTo(InstrumentStatus.Delisted) <= 0, RejectReason.InvalidField);
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
         if (request.status() == InstrumentStatus.Delisted && instrument.perpetual && instrument.openInterest > 0) {
             venue.check(

@@ -440,7 +440,8 @@ final class Outputs {
     }
 
     private void send(Channel channel, int key, long number, MessageEncoderFlyweight message) {
-        handler.onOutput(
-                channel, key, number, buffer, 0, MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength());
+        int blockLength = Layouts.blockLength(venue.version, message);
+        header.blockLength(blockLength).version(venue.version);
+        handler.onOutput(channel, key, number, buffer, 0, MessageHeaderEncoder.ENCODED_LENGTH + blockLength);
     }
 }

@@ -2,18 +2,8 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
-import meridian.protocol.sbe.DepositDecoder;
-import meridian.protocol.sbe.FundInsuranceDecoder;
-import meridian.protocol.sbe.GenesisDecoder;
-import meridian.protocol.sbe.IndexPriceDecoder;
-import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
-import meridian.protocol.sbe.NewOrderDecoder;
-import meridian.protocol.sbe.NodeAliveDecoder;
-import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
-import meridian.protocol.sbe.SetWitnessDecoder;
-import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -24,9 +14,11 @@ final class Payload {
 
     private final UnsafeBuffer bytes = new UnsafeBuffer(0, 0);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final UnsafeBuffer fields = new UnsafeBuffer(new byte[256]);
+    private final UnsafeBuffer fields = new UnsafeBuffer(new byte[512]);
+    private int version;
 
-    void wrap(DirectBuffer buffer, int offset, int length) {
+    void wrap(DirectBuffer buffer, int offset, int length, int clusterVersion) {
+        version = clusterVersion;
         if (length >= HEADER) {
             bytes.wrap(buffer, offset, length);
             header.wrap(bytes, 0);
@@ -46,22 +38,17 @@ final class Payload {
         return header.templateId();
     }
 
-    /** Decodes a copy in which a field that the block does not hold whole is 0. */
+    /** Decodes a copy in which a field is 0 if the block does not hold it whole, or if the cluster version lacks it. */
     <T extends MessageDecoderFlyweight> T read(T decoder) {
-        int required = versionOneLength(decoder);
-        require(header.blockLength() >= required, RejectReason.Malformed);
-        int present = header.blockLength() >= decoder.sbeBlockLength() ? decoder.sbeBlockLength() : required;
-        if (header.blockLength() >= firstExtensionEnd(decoder)) {
-            present = Math.max(present, firstExtensionEnd(decoder));
-        }
+        int present = Math.min(wholeFields(decoder), Layouts.blockLength(version, decoder));
         fields.putBytes(0, bytes, HEADER, present);
         fields.setMemory(present, decoder.sbeBlockLength() - present, (byte) 0);
         decoder.wrap(fields, 0, decoder.sbeBlockLength(), MessageHeaderDecoder.SCHEMA_VERSION);
         return decoder;
     }
 
-    boolean isZeroBeyond(int blockLength) {
-        for (int index = HEADER + blockLength; index < bytes.capacity(); index++) {
+    boolean isZeroBeyond(MessageDecoderFlyweight decoder) {
+        for (int index = HEADER + Layouts.blockLength(version, decoder); index < bytes.capacity(); index++) {
             if (bytes.getByte(index) != 0) {
                 return false;
             }
@@ -69,29 +56,15 @@ final class Payload {
         return true;
     }
 
-    /** Some messages have been extended twice. */
-    private static int firstExtensionEnd(MessageDecoderFlyweight decoder) {
-        return switch (decoder.sbeTemplateId()) {
-            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.feedsEncodingOffset();
-            case NodeAliveDecoder.TEMPLATE_ID -> NodeAliveDecoder.sentAtEncodingOffset();
-            case GenesisDecoder.TEMPLATE_ID -> GenesisDecoder.clusterVersionEncodingOffset();
-            default -> decoder.sbeBlockLength();
-        };
-    }
-
-    private static int versionOneLength(MessageDecoderFlyweight decoder) {
-        return switch (decoder.sbeTemplateId()) {
-            case NewOrderDecoder.TEMPLATE_ID -> NewOrderDecoder.displayQuantityEncodingOffset();
-            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.observedAtEncodingOffset();
-            case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
-            case SetWitnessDecoder.TEMPLATE_ID -> SetWitnessDecoder.expectedCountEncodingOffset();
-            case GenesisDecoder.TEMPLATE_ID -> GenesisDecoder.retentionSecondsEncodingOffset();
-            case DepositDecoder.TEMPLATE_ID -> DepositDecoder.referenceTextEncodingOffset();
-            case WithdrawDecoder.TEMPLATE_ID -> WithdrawDecoder.referenceTextEncodingOffset();
-            case FundInsuranceDecoder.TEMPLATE_ID -> FundInsuranceDecoder.referenceTextEncodingOffset();
-            case OpenSessionDecoder.TEMPLATE_ID -> OpenSessionDecoder.ordersOnlyEncodingOffset();
-            case NodeAliveDecoder.TEMPLATE_ID -> NodeAliveDecoder.heapMegabytesEncodingOffset();
-            default -> decoder.sbeBlockLength();
-        };
+    private int wholeFields(MessageDecoderFlyweight decoder) {
+        if (header.blockLength() >= decoder.sbeBlockLength()) {
+            return decoder.sbeBlockLength();
+        }
+        int length = 0;
+        for (int end : Layouts.appendedAt(decoder.sbeTemplateId())) {
+            length = end <= header.blockLength() ? end : length;
+        }
+        require(length > 0, RejectReason.Malformed);
+        return length;
     }
 }

@@ -23,7 +23,7 @@ final class RejectionVotes implements RecordHandler {
                 || length < MessageHeaderDecoder.ENCODED_LENGTH + RejectionVoteDecoder.BLOCK_LENGTH) {
             return;
         }
-        payload.wrap(buffer, offset, length);
+        payload.wrap(buffer, offset, length, Governance.FIRST_VERSION);
         if (payload.isFramed() && payload.template() == RejectionVoteDecoder.TEMPLATE_ID) {
             RejectionVoteDecoder vote = payload.read(new RejectionVoteDecoder());
             if (vote.recordSequence() < sequence) {

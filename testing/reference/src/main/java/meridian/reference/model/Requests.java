@@ -31,9 +31,10 @@ final class Requests {
     private final Outputs outputs;
     private final Trading trading;
     private final ById<Kind<?>> kindsByTemplate = new ById<>();
+    private int declaredVersion = Governance.FIRST_VERSION;
 
     private record Kind<T extends MessageDecoderFlyweight>(
-            T decoder, Set<SessionKind> senders, BiConsumer<Session, T> action) {
+            T decoder, int sinceVersion, Set<SessionKind> senders, BiConsumer<Session, T> action) {
         void perform(Session session) {
             action.accept(session, decoder);
         }
@@ -45,9 +46,14 @@ final class Requests {
         this.trading = trading;
     }
 
+    /** The requests that are declared from here on exist from this cluster version. */
+    void fromVersion(int version) {
+        declaredVersion = version;
+    }
+
     /** The action gives the outcome, unless it throws a {@link Rejection}. */
     <T extends MessageDecoderFlyweight> void on(T decoder, Set<SessionKind> senders, BiConsumer<Session, T> action) {
-        kindsByTemplate.put(decoder.sbeTemplateId(), new Kind<>(decoder, senders, action));
+        kindsByTemplate.put(decoder.sbeTemplateId(), new Kind<>(decoder, declaredVersion, senders, action));
     }
 
     <T extends MessageDecoderFlyweight> void thenDone(T decoder, Set<SessionKind> senders, Consumer<T> action) {
@@ -112,9 +118,10 @@ final class Requests {
 
     private Kind<?> decode(Session session, Payload payload) {
         Kind<?> kind = Venue.found(kindsByTemplate.get(payload.template()), RejectReason.UnknownRequest);
+        require(kind.sinceVersion <= venue.version, RejectReason.UnknownRequest);
         payload.read(kind.decoder);
         require(kind.senders.contains(session.kind), RejectReason.NotPermitted);
-        require(payload.isZeroBeyond(kind.decoder.sbeBlockLength()), RejectReason.FeatureNotActive);
+        require(payload.isZeroBeyond(kind.decoder), RejectReason.FeatureNotActive);
         return kind;
     }
 

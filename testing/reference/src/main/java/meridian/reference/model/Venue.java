@@ -31,6 +31,9 @@ final class Venue {
     /** 0 before Genesis. */
     int rules;
 
+    int version = Governance.FIRST_VERSION;
+    int finalVersion = Governance.FIRST_VERSION;
+    boolean rollingBack;
     int capacity = 2_000_000;
     int openOrders;
     int highestAccountId;

@@ -1,0 +1,74 @@
+package meridian.reference.model;
+
+import java.util.Objects;
+import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.FundInsuranceDecoder;
+import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.SetWitnessDecoder;
+import meridian.protocol.sbe.WithdrawDecoder;
+import org.agrona.sbe.MessageFlyweight;
+
+/** Which parts of a message a block may lack (section 3), and which parts cluster version 3 lacks (section 10). */
+final class Layouts {
+    private static final int[] NONE = {};
+    private static final ById<int[]> APPENDED_AT = new ById<>();
+
+    static {
+        appended(NewOrderDecoder.TEMPLATE_ID, NewOrderDecoder.displayQuantityEncodingOffset());
+        appended(MassCancelDecoder.TEMPLATE_ID, MassCancelDecoder.wholeAccountEncodingOffset());
+        appended(
+                ListInstrumentDecoder.TEMPLATE_ID,
+                ListInstrumentDecoder.observedAtEncodingOffset(),
+                ListInstrumentDecoder.feedsEncodingOffset(),
+                ListInstrumentDecoder.auctionEndsAtEncodingOffset());
+        appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
+        appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
+        appended(
+                GenesisDecoder.TEMPLATE_ID,
+                GenesisDecoder.retentionSecondsEncodingOffset(),
+                GenesisDecoder.clusterVersionEncodingOffset());
+        appended(DepositDecoder.TEMPLATE_ID, DepositDecoder.referenceTextEncodingOffset());
+        appended(WithdrawDecoder.TEMPLATE_ID, WithdrawDecoder.referenceTextEncodingOffset());
+        appended(FundInsuranceDecoder.TEMPLATE_ID, FundInsuranceDecoder.referenceTextEncodingOffset());
+        appended(
+                OpenSessionDecoder.TEMPLATE_ID,
+                OpenSessionDecoder.ordersOnlyEncodingOffset(),
+                OpenSessionDecoder.readOnlyEncodingOffset(),
+                OpenSessionDecoder.keyNonceEncodingOffset());
+        appended(
+                NodeAliveDecoder.TEMPLATE_ID,
+                NodeAliveDecoder.heapMegabytesEncodingOffset(),
+                NodeAliveDecoder.sentAtEncodingOffset());
+    }
+
+    private Layouts() {}
+
+    /** Where each field begins that the message did not have at first, ascending. */
+    static int[] appendedAt(int template) {
+        return Objects.requireNonNullElse(APPENDED_AT.get(template), NONE);
+    }
+
+    static int blockLength(int version, MessageFlyweight message) {
+        if (version > Governance.FIRST_VERSION) {
+            return message.sbeBlockLength();
+        }
+        return switch (message.sbeTemplateId()) {
+            case MassCancelDecoder.TEMPLATE_ID -> MassCancelDecoder.wholeAccountEncodingOffset();
+            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.auctionEndsAtEncodingOffset();
+            case OpenSessionDecoder.TEMPLATE_ID -> OpenSessionDecoder.readOnlyEncodingOffset();
+            case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.allowedEncodingOffset();
+            default -> message.sbeBlockLength();
+        };
+    }
+
+    private static void appended(int template, int... offsets) {
+        APPENDED_AT.put(template, offsets);
+    }
+}
