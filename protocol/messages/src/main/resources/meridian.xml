@@ -781,6 +781,18 @@
     <field name="balances" id="4" type="int16"/>
     <field name="positions" id="5" type="int16"/>
   </sbe:message>
+  <!-- It begins as an OrderReplaced does. -->
+  <sbe:message name="StopReplaced" id="120" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="openQuantity" id="7" type="int64"/>
+    <field name="keptPlace" id="8" type="Flag"/>
+    <field name="triggerPrice" id="9" type="int64"/>
+  </sbe:message>
   <!-- The refusal is 0 unless the order is cancelled for it. -->
   <sbe:message name="OrderTriggered" id="116" sinceVersion="4">
     <field name="sequence" id="1" type="int64"/>

@@ -27,6 +27,7 @@ import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.PrepareRollbackEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityEncoder;
 import meridian.protocol.sbe.SetFeedsEncoder;
@@ -312,6 +313,11 @@ public abstract class OperatorRequests {
     public CompletableFuture<Response.Done> setVersion(int clusterVersion) {
         return call(buffer ->
                 new SetVersionEncoder().wrapAndApplyHeader(buffer, 0, header()).clusterVersion(int16(clusterVersion)));
+    }
+
+    /** Until the next {@link #setVersion}, the venue refuses what only cluster version 4 has, and cancels such orders. */
+    public CompletableFuture<Response.Done> prepareRollback() {
+        return call(buffer -> new PrepareRollbackEncoder().wrapAndApplyHeader(buffer, 0, header()));
     }
 
     /** Rules out a return to the version before this one, which must be active. */

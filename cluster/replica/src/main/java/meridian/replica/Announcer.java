@@ -13,6 +13,7 @@ import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.ProceedEncoder;
 import meridian.protocol.sbe.RejectionVoteEncoder;
 import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.protocol.version.KnownVersions;
@@ -35,6 +36,7 @@ final class Announcer {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private long nextAliveNanos;
     private long nextGenesisNanos;
+    private long proceededAfter;
 
     Announcer(Node node, Ingress ingress) {
         this.node = node;
@@ -80,6 +82,14 @@ final class Announcer {
                             : 0));
         }
         send(genesis.encodedLength());
+    }
+
+    /** At most once for each state that asks for it, so that these records cannot pile up while the sequence stands still. */
+    void proceedAfter(long sequence) {
+        if (sequence != proceededAfter && ingress.available()) {
+            proceededAfter = sequence;
+            send(new ProceedEncoder().wrapAndApplyHeader(buffer, 0, header).encodedLength());
+        }
     }
 
     void fence(long firstDivergentSequence) {

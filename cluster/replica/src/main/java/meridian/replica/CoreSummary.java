@@ -32,7 +32,8 @@ record CoreSummary(
         long roomBytes,
         long heapNeededBytes,
         StorageView storage,
-        boolean riskIsCurrent) {
+        boolean riskIsCurrent,
+        boolean wantsToProceed) {
 
     /** The last change of the rules or of the cluster version. An older binary may be unable to start from before it. */
     long lastChange() {
@@ -61,6 +62,7 @@ record CoreSummary(
                 core.roomBytes(),
                 core.heapNeededBytes(),
                 control.storage(),
-                core.riskIsCurrent());
+                core.riskIsCurrent(),
+                core.wantsToProceed());
     }
 }

@@ -74,7 +74,7 @@ final class Supervision {
             nextUpkeepNanos = nowNanos + UPKEEP_NANOS;
             upkeep(nowNanos, head);
         }
-        return idleNanos;
+        return follower.summary().wantsToProceed() ? Math.min(idleNanos, nextUpkeepNanos - nowNanos) : idleNanos;
     }
 
     private void upkeep(long nowNanos, long head) {
@@ -95,6 +95,11 @@ final class Supervision {
                     () -> Long.MAX_VALUE);
         }
         parts.storage.update(follower, agreement.progress().current(nowNanos));
+        if (follower.summary().wantsToProceed()
+                && agreement.isWitness()
+                && agreement.progress().current(nowNanos)) {
+            parts.announcer.proceedAfter(follower.summary().sequence());
+        }
         lookForTwin();
         finalVersion.poll(follower);
         decideWhetherLive(nowNanos, warm);

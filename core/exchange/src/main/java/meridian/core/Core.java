@@ -75,7 +75,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         this.trading = Trading.of(state, margin, output);
         this.admin = Administration.of(state, margin, trading, output);
         this.requests = new Requests(input, state, trading, admin, output.responses());
-        this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations());
+        this.nodeRecords = new NodeRecords(input, state, admin, trading);
         this.timelineChange = new TimelineChange(input, state, trading, admin);
     }
 
@@ -218,6 +218,11 @@ public final class Core extends ExchangeView implements RecordHandler {
         state.store.spares.receive(delivery);
     }
 
+    /** Whether a book has follow-up work. A rollback's is left to ticks, since version 3 would refuse a {@code Proceed} that came late. */
+    public boolean wantsToProceed() {
+        return !state.version.isRollingBack() && trading.followUps().isAnyDue();
+    }
+
     /** The number of the last record applied, or 0. */
     public long sequence() {
         return state.venue.lastSequence();
@@ -293,7 +298,7 @@ public final class Core extends ExchangeView implements RecordHandler {
     }
 
     private SavedColumns savedColumns() {
-        return new SavedColumns(state.version.known(), state.version.active());
+        return state.version.savedColumns(state.version.active());
     }
 
     /**

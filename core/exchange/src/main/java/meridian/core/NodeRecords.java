@@ -3,7 +3,9 @@ package meridian.core;
 import meridian.core.admin.Administration;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
+import meridian.core.trading.FollowUps;
 import meridian.core.trading.Liquidations;
+import meridian.core.trading.Trading;
 import meridian.core.wire.Input;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
@@ -14,6 +16,7 @@ import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.ProceedDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.RejectionVoteDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
@@ -28,6 +31,7 @@ final class NodeRecords {
     private final State state;
     private final Administration admin;
     private final Liquidations liquidations;
+    private final FollowUps followUps;
     private final LoginDecoder login;
     private final ProvenLoginDecoder proven;
     private final GenesisDecoder genesis;
@@ -41,11 +45,12 @@ final class NodeRecords {
     private final ClearingLogonDecoder clearingLogon;
     private final ClearingResumeDecoder clearingResume;
 
-    NodeRecords(Input input, State state, Administration admin, Liquidations liquidations) {
+    NodeRecords(Input input, State state, Administration admin, Trading trading) {
         this.input = input;
         this.state = state;
         this.admin = admin;
-        this.liquidations = liquidations;
+        this.liquidations = trading.liquidations();
+        this.followUps = trading.followUps();
         recentStarts = new RecentStarts(state.logins);
         login = input.bind(new LoginDecoder()::wrap);
         proven = input.bind(new ProvenLoginDecoder()::wrap);
@@ -84,6 +89,8 @@ final class NodeRecords {
             state.footprint.onAnnouncement();
         } else if (input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.BLOCK_LENGTH)) {
             liquidations.onLiquidate(liquidate);
+        } else if (input.isWhole(ProceedDecoder.TEMPLATE_ID, ProceedDecoder.BLOCK_LENGTH)) {
+            followUps.onProceed();
         } else if (input.isWhole(RiskAliveDecoder.TEMPLATE_ID, RiskAliveDecoder.BLOCK_LENGTH)) {
             state.riskWatch.onAlive(riskAlive.seenTime());
         } else if (input.isWhole(SnapshotMarkerDecoder.TEMPLATE_ID, SnapshotMarkerDecoder.BLOCK_LENGTH)) {

@@ -43,6 +43,7 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.SessionKind;
@@ -383,6 +384,11 @@ final class Requests {
                 SetVersionDecoder.BLOCK_LENGTH,
                 new SetVersionDecoder()::wrap,
                 versionSwitch::onSetVersion);
+        operator(
+                PrepareRollbackDecoder.TEMPLATE_ID,
+                PrepareRollbackDecoder.BLOCK_LENGTH,
+                new PrepareRollbackDecoder()::wrap,
+                request -> versionSwitch.onPrepareRollback());
         operator(
                 FinaliseVersionDecoder.TEMPLATE_ID,
                 FinaliseVersionDecoder.BLOCK_LENGTH,

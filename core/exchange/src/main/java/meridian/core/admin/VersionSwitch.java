@@ -1,13 +1,13 @@
 package meridian.core.admin;
 
 import java.util.stream.IntStream;
-import meridian.core.snapshot.SavedColumns;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
 import meridian.core.state.Version;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetVersionDecoder;
+import meridian.protocol.version.ClusterVersions;
 
 /** Moves the whole cluster to another version at one record, and makes such a move final. */
 public final class VersionSwitch {
@@ -33,7 +33,18 @@ public final class VersionSwitch {
         }
         if (wanted != version.active()) {
             version.activate(wanted, state.venue.sequence());
+            state.passing.clearFor(version);
         }
+        version.setRollingBack(false);
+        return null;
+    }
+
+    /** It winds down what version 4 has added, which any later version can keep on its way back. */
+    public RejectReason onPrepareRollback() {
+        if (version.finalised() != ClusterVersions.FIRST) {
+            return RejectReason.VersionOutOfReach;
+        }
+        version.setRollingBack(true);
         return null;
     }
 
@@ -43,6 +54,7 @@ public final class VersionSwitch {
             return RejectReason.VersionOutOfReach;
         }
         version.finalise();
+        version.setRollingBack(false);
         return null;
     }
 
@@ -61,6 +73,6 @@ public final class VersionSwitch {
         state.instruments.forEach(id -> rulesInUse[0] =
                 Math.max(rulesInUse[0], state.instruments.listed(id).rules().version()));
         return rulesInUse[0] <= version.known().newestRules(earlier)
-                && new SavedColumns(version.known(), earlier).cover(state.store.savedTables());
+                && version.savedColumns(earlier).coverAllBut(state.passing::contains, state.store.savedTables());
     }
 }

@@ -1,6 +1,7 @@
 package meridian.core.snapshot;
 
 import java.util.List;
+import java.util.function.Predicate;
 import meridian.core.store.Column;
 import meridian.core.store.Records;
 import meridian.protocol.version.ClusterVersions;
@@ -14,10 +15,14 @@ public record SavedColumns(ClusterVersions known, int version) {
 
     /** Whether all else is 0, so that a snapshot would hold the whole state. It visits only tables that later versions have changed. */
     public boolean cover(List<? extends Records> tables) {
+        return coverAllBut(column -> false, tables);
+    }
+
+    public boolean coverAllBut(Predicate<Column> exempt, List<? extends Records> tables) {
         boolean[] covered = {true};
         for (Records table : tables) {
             Column[] later = table.columns().stream()
-                    .filter(column -> !has(table, column))
+                    .filter(column -> !has(table, column) && !exempt.test(column))
                     .toArray(Column[]::new);
             if (later.length > 0) {
                 table.forEach(row -> {
@@ -30,7 +35,7 @@ public record SavedColumns(ClusterVersions known, int version) {
         return covered[0];
     }
 
-    private boolean has(Records table, Column column) {
+    public boolean has(Records table, Column column) {
         return known.hasState(version, table.name()) && known.hasState(version, table.name() + "." + column.name());
     }
 }

@@ -59,6 +59,9 @@ public final class Order extends Cursor {
     /** Until it is set, the second line holds only zeros. */
     static final Column USES_SECOND_LINE = LAYOUT.inWord(7).derived("usesSecondLine", Layout.FLAG_BITS);
 
+    /** A bit for each {@link OrderAttribute} that it has. */
+    static final Column ATTRIBUTES = LAYOUT.inWord(15).derived("attributes", OrderAttributes.MOST);
+
     static final Links OF_SESSION = Links.inWord(12, "session");
     static final Links ICEBERGS = Links.inWord(13, "iceberg");
     static final Links REDUCING = Links.inWord(14, "reduceOnly");
@@ -91,6 +94,7 @@ public final class Order extends Cursor {
     private int timeInForce;
     private int selfTradeRule;
     private int level;
+    private int attributes;
 
     public Order(Orders table) {
         super(table, WIDTH);
@@ -120,6 +124,7 @@ public final class Order extends Cursor {
         } else {
             check(LINE);
             display = filled = filledValue = 0;
+            attributes = 0;
         }
         return this;
     }
@@ -130,6 +135,7 @@ public final class Order extends Cursor {
         display = get(DISPLAY);
         filled = get(FILLED);
         filledValue = get(FILLED_VALUE);
+        attributes = getInt(ATTRIBUTES);
     }
 
     /** For an order that may be changed or removed. */
@@ -147,7 +153,7 @@ public final class Order extends Cursor {
         this.price = price;
         hasRow = false;
         savedWeight = orderRef = open = shown = display = filled = filledValue = reservedMark = joined = 0;
-        session = reduceOnly = timeInForce = selfTradeRule = level = 0;
+        session = reduceOnly = timeInForce = selfTradeRule = level = attributes = 0;
     }
 
     /** Follows {@link #create}, once. */
@@ -171,6 +177,32 @@ public final class Order extends Cursor {
     void takeRow() {
         moveToNew(table, id, WIDTH);
         hasRow = true;
+        if (attributes != 0) {
+            setAttributes(attributes);
+            table.attributes.onPlaced(this);
+        }
+    }
+
+    /** Whether it has any {@link OrderAttribute}. Nearly all orders have none. */
+    public boolean hasAttributes() {
+        return attributes != 0;
+    }
+
+    public boolean has(OrderAttribute attribute) {
+        return (attributes & attribute.bit) != 0;
+    }
+
+    int attributes() {
+        return attributes;
+    }
+
+    /** Unlike the other fields, it reaches the row at once. */
+    void setAttributes(int bits) {
+        attributes = bits;
+        if (hasRow) {
+            set(USES_SECOND_LINE, true);
+            set(ATTRIBUTES, bits);
+        }
     }
 
     /** Must follow the changes to an order that stays on the book. */

@@ -30,12 +30,15 @@ public final class Orders extends PooledTable {
         }
     };
 
+    final OrderAttributes attributes;
+
     private final State state;
     private Ticket restored;
 
     Orders(State state) {
         super(state.store, Order.LAYOUT);
         this.state = state;
+        this.attributes = state.orderAttributes;
     }
 
     /** Makes two orders neighbours. Either may be {@link #NONE}, which makes the other an end of the list. */
@@ -70,8 +73,10 @@ public final class Orders extends PooledTable {
         if (restored == null) {
             restored = new Ticket(state);
         }
-        set(row, Order.USES_SECOND_LINE, is(row, Order.DISPLAY) || is(row, Order.FILLED));
+        set(row, Order.ATTRIBUTES, attributes.of(key(row)));
+        set(row, Order.USES_SECOND_LINE, is(row, Order.DISPLAY) || is(row, Order.FILLED) || is(row, Order.ATTRIBUTES));
         restored.restore(row);
+        attributes.onPlaced(restored.order);
         state.books.enqueue(restored.side(), restored.order);
     }
 

@@ -7,6 +7,7 @@ import meridian.protocol.version.KnownVersions;
 /** Everything that can affect the future. */
 public final class State {
     public final Store store = new Store();
+    public final PassingState passing = new PassingState();
     public final Version version;
     public final RejectedRecords rejectedRecords;
     public final Venue venue = new Venue(store);
@@ -38,11 +39,14 @@ public final class State {
     public final Balances balances = store.add(new Balances(store, accounts, holdings, assets, changed, touched));
     public final Positions positions = store.add(new Positions(store, accounts, holdings));
     final Levels levels = store.add(new Levels(store));
+    final OrderAttributes orderAttributes = new OrderAttributes();
+    // Each OrderAttribute comes here, before the orders.
     public final Orders orders = store.add(new Orders(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
     public final RollCallQueue rollCallQueue = store.add(new RollCallQueue(store));
     public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));
     public final SweepQuotas sweepQuotas = store.add(new SweepQuotas(store, venue));
+    public final FollowUpTurns followUpTurns = store.add(new FollowUpTurns(store, passing));
     public final Footprint footprint = store.add(new Footprint(this));
     public final DistrustedBooks distrusted = new DistrustedBooks(this);
     public final Books books = new Books(this);
@@ -58,7 +62,7 @@ public final class State {
     }
 
     public State(ClusterVersions known) {
-        version = store.add(new Version(store, known));
+        version = store.add(new Version(store, known, passing));
         rejectedRecords = store.add(new RejectedRecords(store));
     }
 }

@@ -103,6 +103,9 @@ public final class Ticket {
 
     /** Removes an order that has nothing open, and its position if that leaves it flat. */
     public void finish() {
+        if (order.hasAttributes()) {
+            state.orderAttributes.onFinished(order);
+        }
         if (order.hasRow()) {
             state.openOrders.remove(this);
             order.remove();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import meridian.core.UnknownVersionException;
+import meridian.core.snapshot.SavedColumns;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -19,6 +20,7 @@ public final class Version extends DenseTable {
     private static final Column CHANGED_AT = LAYOUT.number("changedAt");
     private static final Column REFUSED = LAYOUT.number("refusedRecords");
     private static final Column LAST_REFUSED = LAYOUT.number("lastRefusedRecord");
+    private static final Column ROLLING_BACK = LAYOUT.unsigned("rollingBack", Layout.FLAG_BITS);
 
     /** Beyond the schema's highest template ID. */
     private static final int TEMPLATES = 512;
@@ -27,9 +29,10 @@ public final class Version extends DenseTable {
     private final int[] blockLengths = new int[TEMPLATES];
     private final List<Runnable> followers = new ArrayList<>();
 
-    Version(Store store, ClusterVersions known) {
+    Version(Store store, ClusterVersions known, PassingState passing) {
         super(store, LAYOUT);
         this.known = known;
+        passing.add(this, ROLLING_BACK);
         derive(ROW);
     }
 
@@ -85,6 +88,19 @@ public final class Version extends DenseTable {
 
     public void finalise() {
         set(insert(ROW), FINALISED, active());
+    }
+
+    /** Whether what only the active version can hold is being refused and cancelled, so that the venue can go back. */
+    public boolean isRollingBack() {
+        return exists(ROW) && is(ROW, ROLLING_BACK);
+    }
+
+    public void setRollingBack(boolean rollingBack) {
+        set(insert(ROW), ROLLING_BACK, rollingBack);
+    }
+
+    public SavedColumns savedColumns(int version) {
+        return new SavedColumns(known, version);
     }
 
     /** For a node's record that the active version cannot read. It has no outcome, so this is how operators hear of it. */

@@ -2,7 +2,7 @@ package meridian.core.store;
 
 import java.util.function.IntConsumer;
 
-/** Derived records that are found by their keys. The layout must be {@link Layout#chained}. */
+/** Records that are found by their keys. They are derived, unless a subclass says how to visit them. The layout must be {@link Layout#chained}. */
 @SuppressWarnings("this-escape") // Chains is given the table once the superclass has laid it out.
 public abstract class KeyedTable extends PooledTable {
     private static final int TRUSTED_STEPS = 4;
@@ -63,7 +63,7 @@ public abstract class KeyedTable extends PooledTable {
     }
 
     @Override
-    public final void forEach(IntConsumer visitor) {
+    public void forEach(IntConsumer visitor) {
         throw new UnsupportedOperationException(name() + " has no logical content");
     }
 }

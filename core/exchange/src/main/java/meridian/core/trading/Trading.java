@@ -10,6 +10,7 @@ public record Trading(
         MassCancels massCancels,
         IndexPrices indexPrices,
         Liquidations liquidations,
+        FollowUps followUps,
         Delisting delisting,
         AccountUpdates accountUpdates,
         Cover cover) {
@@ -29,6 +30,7 @@ public record Trading(
                 massCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
                 new Liquidations(state, margin, cancels, massCancels, matching, deleveraging, shortfalls, updates),
+                new FollowUps(state),
                 new Delisting(state, cancels, settlement),
                 updates,
                 new Cover(state, margin));
@@ -37,6 +39,7 @@ public record Trading(
     /** Carries on with whatever was too large for one record. */
     public void onTick() {
         massCancels.onTick();
+        followUps.round();
         delisting.onTick();
         liquidations.onTick();
         cover.onTick();

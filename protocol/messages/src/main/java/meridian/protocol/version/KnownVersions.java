@@ -32,6 +32,7 @@ import meridian.protocol.sbe.ReplaceStopEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
+import meridian.protocol.sbe.StopReplacedEncoder;
 
 /** The one place that says what each cluster version adds. docs/versions.md shows how to add one. */
 public final class KnownVersions {
@@ -39,10 +40,13 @@ public final class KnownVersions {
             // Follow-up work and rollback.
             .withMessage(ProceedEncoder.TEMPLATE_ID)
             .withMessage(PrepareRollbackEncoder.TEMPLATE_ID)
+            .withState("followUp")
+            .withState("version.rollingBack")
             // Stops.
             .withMessage(ExtendedOrderEncoder.TEMPLATE_ID)
             .withMessage(ExtendedOrderAcceptedEncoder.TEMPLATE_ID)
             .withMessage(ReplaceStopEncoder.TEMPLATE_ID)
+            .withMessage(StopReplacedEncoder.TEMPLATE_ID)
             .withMessage(OrderTriggeredEncoder.TEMPLATE_ID)
             // Tags, lists and keys.
             .withMessage(CancelAccountOrderEncoder.TEMPLATE_ID)

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import meridian.client.OperatorClient;
 import meridian.client.RejectedException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
@@ -14,6 +16,8 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +38,8 @@ public final class ClusterVersionCommand extends OperatorCommand {
 
         @Option(
                 names = "--roll-back",
-                description = "Return to the final version, after 'rollback' of any newer rules.")
+                description =
+                        "Return to the final version, after 'rollback' of any newer rules. It cancels the orders that that version lacks.")
         private boolean rollBack;
 
         @Option(
@@ -119,7 +124,35 @@ public final class ClusterVersionCommand extends OperatorCommand {
         if (replica.number("cluster_version") == finalised) {
             throw new OperatorException("cluster version " + finalised + " is final, so there is nothing to roll back");
         }
-        return setVersion(finalised);
+        boolean rulesFit = replica.number("rules_in_use") <= KnownVersions.ALL.newestRules(finalised);
+        return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised) : setVersion(finalised);
+    }
+
+    private int windDownTo(int version) {
+        venue().request(OperatorClient::prepareRollback);
+        out().printf(
+                        "Cancelling the orders that version %d lacks. If this is interrupted, run it again,"
+                                + " or stay on version %d with --activate.%n",
+                        version, version + 1);
+        out().flush();
+        long sequence = Await.found(
+                "the rollback",
+                Duration.ofMinutes(5),
+                "the venue still has state that version " + version + " lacks",
+                () -> setVersionUnlessInUse(version));
+        out().printf("Cluster version %d is active (sequence %d).%n", version, sequence);
+        return 0;
+    }
+
+    private Optional<Long> setVersionUnlessInUse(int version) {
+        try {
+            return Optional.of(venue().request(operator -> operator.setVersion(version)));
+        } catch (RejectedException e) {
+            if (e.rejection().reason() != RejectReason.VersionInUse) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     private int setVersion(int version) {
