@@ -142,7 +142,9 @@ final class Encoder {
         begin(RESPONSE, head, next())
                 .int64(RejectedEncoder.clientOrderIdEncodingOffset(), next())
                 .int8(RejectedEncoder.reasonEncodingOffset(), small(head))
-                .int64(RejectedEncoder.detailEncodingOffset(), next());
+                .int64(RejectedEncoder.detailEncodingOffset(), next())
+                .int64(RejectedEncoder.allowedEncodingOffset(), 0)
+                .int64(RejectedEncoder.actualEncodingOffset(), 0);
     }
 
     private void added(long head) {
