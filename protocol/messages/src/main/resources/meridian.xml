@@ -1264,4 +1264,16 @@
     <field name="maintenanceMargin" id="4" type="int64"/>
     <field name="amendedMaintenanceMargin" id="5" type="int64"/>
   </sbe:message>
+
+  <!-- For a client that follows an account. The next packet is that session's response with that number. -->
+  <sbe:message name="ResponseOf" id="270" sinceVersion="4">
+    <field name="number" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+  </sbe:message>
+  <!-- It has had the responses of all records up to this one. The account's sessions have had this number of them in all. -->
+  <sbe:message name="FollowedThrough" id="271" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="number" id="3" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

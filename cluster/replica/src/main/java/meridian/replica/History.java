@@ -13,6 +13,14 @@ public interface History {
      */
     void read(Channel channel, int key, long from, int limit, Reader reader);
 
+    /**
+     * Hands over the newest messages of several streams together, in the order in which they were made. Returns false, and hands over
+     * none, unless memory has so many.
+     */
+    default boolean readNewest(Channel channel, int[] keys, int count, OutputHandler handler) {
+        return count == 0;
+    }
+
     /** Whether the message can be had with no wait for an archive. */
     default boolean hasAtHand(Channel channel, int key, long number) {
         var probe = new Reader() {

@@ -7,6 +7,7 @@ import meridian.core.view.SessionView;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
+import meridian.delivery.orders.AccountResponses;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Miniature;
 import meridian.platform.NodeRole;
@@ -52,6 +53,8 @@ final class ResponseRouter implements Role {
     /** None until the desks of earlier logins have been read from the core. */
     private FrontEnds frontEnds;
 
+    private FollowedAccounts followed;
+
     ResponseRouter(ReplicaContext replica) {
         this.replica = replica;
         abandoned = new AbandonedSessions(replica);
@@ -74,6 +77,9 @@ final class ResponseRouter implements Role {
         }
         waste.onResponse(sessionId, templateId, message, offset);
         lostOrders.onResponse(sessionId, templateId, message, offset);
+        if (followed != null) {
+            followed.onResponse(sessionId);
+        }
         if (templateId == LoggedOutDecoder.TEMPLATE_ID && sessionId < desksBySession.length) {
             abandoned.onLeft(desksBySession[sessionId], startsBySession[sessionId], sessionId);
         }
@@ -100,7 +106,7 @@ final class ResponseRouter implements Role {
     @Override
     public int poll(long nowNanos) {
         abandoned.poll(nowNanos);
-        return frontEnds == null ? 0 : frontEnds.outlets().poll(nowNanos);
+        return frontEnds == null ? 0 : frontEnds.outlets().poll(nowNanos) + followed.poll(nowNanos);
     }
 
     @Override
@@ -120,7 +126,15 @@ final class ResponseRouter implements Role {
                 learnDesks(firstSessionId + SESSIONS_PER_LOOK);
             } else {
                 frontEnds = new FrontEnds(
-                        replica, NodeRole.GATEWAY, Channel.RESPONSE, Map.of(Standing.TOPIC, this::answer));
+                        replica,
+                        NodeRole.GATEWAY,
+                        Channel.RESPONSE,
+                        Map.of(
+                                Standing.TOPIC,
+                                this::answer,
+                                AccountResponses.TOPIC,
+                                question -> followed.onQuestion(question)));
+                followed = new FollowedAccounts(replica, frontEnds);
                 frontEnds.outlets().admitOnly(new Greetings(replica.node()));
                 frontEnds.outlets().tellWhatRiskHasApplied(replica::appliedByRisk);
                 frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);

@@ -21,7 +21,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public abstract class SoupReplicaConnection extends ReplicaConnection {
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
 
-    private final DirectBuffer login;
+    private final String username;
+    private final String password;
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private long timeline;
@@ -34,8 +35,23 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
             String password,
             ConnectionListener listener) {
         super(network, clock, Wire.SOUP, replicas, sessionId, listener);
-        login = new LoginRequest(Integer.toString(sessionId), password, LoginRequest.SCOUTING, 0).encode();
+        username = Integer.toString(sessionId);
+        this.password = password;
+        scouting(username, password).encode(); // What no login can carry is refused at once.
         request.putByte(0, Soup.UNSEQUENCED_DATA);
+    }
+
+    private static LoginRequest scouting(String username, String password) {
+        return new LoginRequest(username, password, LoginRequest.SCOUTING, 0);
+    }
+
+    protected LoginRequest loginRequest(String name, String secret) {
+        return scouting(name, secret);
+    }
+
+    /** The front end is about to close the connection. */
+    protected void onClosing(Notice notice) {
+        moveOn(notice.text());
     }
 
     /** The time to send whatever the last replica had not finished with. */
@@ -54,6 +70,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
 
     @Override
     protected final void sendLogin() {
+        DirectBuffer login = loginRequest(username, password).encode();
         sendFrame(login, 0, login.capacity());
     }
 
@@ -85,7 +102,9 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
             return;
         }
         resume();
-        onLoggedIn();
+        if (hasLink()) {
+            onLoggedIn();
+        }
     }
 
     /** The {@link TimelineName} of the newest connection. */
@@ -99,7 +118,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
         } else if (notice.code() == Notice.Code.AVAILABLE || notice.code() == Notice.Code.UNAVAILABLE) {
             onSupply(notice);
         } else if (notice.code().closes()) {
-            moveOn(notice.text());
+            onClosing(notice);
         }
     }
 }

@@ -8,6 +8,7 @@ import meridian.delivery.Outlets;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
@@ -155,6 +156,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         } else {
             readRest(channel, key, from, limit, heldFrom, reader);
         }
+    }
+
+    @Override
+    public boolean readNewest(Channel channel, int[] keys, int count, OutputHandler handler) {
+        return recent.readNewest(channel, keys, count, handler);
     }
 
     /** The archive may be ahead of this replica, so it is asked only for what memory lacks. */

@@ -10,6 +10,9 @@ import static meridian.replica.output.Entries.TO_MILESTONE;
 import static meridian.replica.output.Entries.TO_PREVIOUS;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import meridian.core.DamagedStateException;
 import meridian.platform.Miniature;
 import meridian.platform.memory.WordSum;
@@ -165,6 +168,32 @@ public final class RecentOutput {
         }
         spareCopies = copies;
         return heldFrom;
+    }
+
+    /** Hands over the newest released messages of several streams together, oldest first, if the ring holds so many. */
+    public boolean readNewest(Channel channel, int[] keys, int count, OutputHandler handler) {
+        long lostThrough = ring.lostThrough();
+        Queue<Long> newestFirst = new PriorityQueue<>(Comparator.reverseOrder());
+        for (int key : keys) {
+            newestFirst.add(positionsOf(Entries.stream(channel, key))[2 * key]);
+        }
+        ExpandableArrayBuffer copies = new ExpandableArrayBuffer();
+        IntArrayList found = new IntArrayList();
+        for (int at = 0; found.size() < count; ) {
+            long position = newestFirst.remove();
+            if (!copy(position, copies, at) || copies.getLong(at + SEQUENCE) <= lostThrough) {
+                return false;
+            }
+            newestFirst.add(position - copies.getInt(at + TO_PREVIOUS));
+            if (position < released) {
+                found.addInt(at);
+                at += Entries.sizeOf(copies.getInt(at + LENGTH));
+            }
+        }
+        for (int i = count - 1; i >= 0; i--) {
+            Entries.deliver(copies, found.getInt(i), handler);
+        }
+        return true;
     }
 
     private long copyBackTo(int stream, long from, int limit, ExpandableArrayBuffer copies, IntArrayList found) {

@@ -34,6 +34,22 @@ class RecentOutputTest {
     }
 
     @Test
+    void theNewestOfSeveralStreamsComeInTheirOrderOrNotAtAll() {
+        emit(7, 1, 10, 40);
+        emit(9, 1, 11, 40);
+        emit(8, 1, 11, 40);
+        emit(7, 2, 11, 40);
+        emit(9, 2, 12, 40);
+        recent.release(11, ALL, reader);
+        seen.clear();
+        int[] keys = {7, 9, 5_000};
+
+        assertThat(recent.readNewest(Channel.RESPONSE, keys, 4, reader)).isFalse();
+        assertThat(recent.readNewest(Channel.RESPONSE, keys, 2, reader)).isTrue();
+        assertThat(seen).containsExactly(describe(9, 1, 11, 40), describe(7, 2, 11, 40));
+    }
+
+    @Test
     void historyNeverShowsWhatIsStillHeld() {
         emit(7, 1, 10, 40);
         emit(7, 2, 11, 40);

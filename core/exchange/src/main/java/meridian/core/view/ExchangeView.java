@@ -5,6 +5,7 @@ import static meridian.core.store.Table.NONE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
 import meridian.core.state.Assets;
@@ -118,6 +119,13 @@ public abstract class ExchangeView {
                 session.ordersPerSecond(),
                 session.burst(),
                 session.isDisabled());
+    }
+
+    /** In the order in which they were opened. */
+    public final int[] sessionIdsOf(int accountId) {
+        int firstId = account.find(accountId) ? account.firstSession() : 0;
+        return IntStream.iterate(firstId, id -> id != 0, state.logins::nextOfAccount)
+                .toArray();
     }
 
     public final AccountView account(int id) {

@@ -61,6 +61,9 @@ final class ClientPackets implements LinkHandler {
         if (!connection.accepted()) {
             throw new MalformedPacketException("requests must wait for Login Accepted");
         }
+        if (connection.session() == null) {
+            throw new MalformedPacketException("a connection that follows an account sends no requests");
+        }
         if (length < Envelope.MIN_REQUEST_BYTES || length > Envelope.MAX_REQUEST_BYTES) {
             throw new MalformedPacketException("a request has " + Envelope.MIN_REQUEST_BYTES + " to "
                     + Envelope.MAX_REQUEST_BYTES + " bytes, not " + length);
@@ -70,7 +73,7 @@ final class ClientPackets implements LinkHandler {
 
     private void onChatter(Connection connection, int length) throws MalformedPacketException {
         int units = 1 + Waste.unitsOfPadding(length, false);
-        if (connection.accepted()) {
+        if (connection.accepted() && connection.session() != null) {
             connection.session().flow().countWaste(units);
         } else if (!connection.toleratesChatter(units)) {
             throw new MalformedPacketException("too much came before Login Accepted");

@@ -9,6 +9,7 @@ import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Packets;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -56,6 +57,9 @@ final class Connection extends Client {
     private int earlyChatter;
     private long chatterSinceNanos;
     private LiveSession session;
+    /** Null unless it follows an account. */
+    private Runnable endFollowing;
+
     private long heardNanos;
     private long sentNanos;
     /** When the client was last owed nothing, or was shown that it has been heard. A fill does not show that. */
@@ -158,13 +162,22 @@ final class Connection extends Client {
         connections.onLoginSequenced(this);
     }
 
+    void onFollowing(Runnable onClose) {
+        endFollowing = onClose;
+        connections.onLoginSequenced(this);
+    }
+
     @Override
     void accept(long timelineId, long firstResponse, int epoch) {
+        accept(timelineId, firstResponse);
+        tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
+    }
+
+    void accept(long timelineId, long firstResponse) {
         accepted = true;
         DirectBuffer packet = LoginAccepted.answering(requestedName, timelineId, firstResponse)
                 .encode();
         send(packet, packet.capacity());
-        tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
     }
 
     @Override
@@ -176,8 +189,19 @@ final class Connection extends Client {
         }
     }
 
+    void sendPackets(DirectBuffer packets) {
+        for (int at = 0; at < packets.capacity(); at = Packets.next(packets, at)) {
+            link.send(packets, at + Short.BYTES, Packets.next(packets, at) - at - Short.BYTES);
+        }
+        onSent();
+    }
+
     private void send(DirectBuffer packet, int length) {
         link.send(packet, 0, length);
+        onSent();
+    }
+
+    private void onSent() {
         mayHoldBytes = true;
         sentNanos = connections.nowNanos();
         if (!unflushed) {
@@ -289,7 +313,7 @@ final class Connection extends Client {
     }
 
     private void heartbeat(long nowNanos) {
-        if (accepted && !paused && session.isSettled()) {
+        if (accepted && !paused && session != null && session.isSettled()) {
             reassuredNanos = nowNanos;
         }
         if (nowNanos - sentNanos >= Soup.HEARTBEAT_NANOS
@@ -321,6 +345,8 @@ final class Connection extends Client {
             link.close();
             if (session != null) {
                 session.end();
+            } else if (endFollowing != null) {
+                endFollowing.run();
             }
         }
     }

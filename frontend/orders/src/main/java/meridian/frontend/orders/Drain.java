@@ -29,7 +29,10 @@ final class Drain {
         if (overdueNanos < 0) {
             return;
         }
-        if (!connection.accepted() || connection.session().isSettled() || overdueNanos >= settlingNanos) {
+        if (!connection.accepted()
+                || connection.session() == null
+                || connection.session().isSettled()
+                || overdueNanos >= settlingNanos) {
             connection.close(farewell.code(), farewell.number(), farewell.text());
         } else {
             connection.session().flow().startLeaving();

@@ -8,6 +8,7 @@ import meridian.delivery.LoginClaim;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
 import meridian.protocol.TimelineName;
+import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.DirectBuffer;
 
@@ -28,8 +29,16 @@ record LoginAttempt(
         return TimelineName.parse(timelineName);
     }
 
+    boolean onlyFollows() {
+        return timelineName.equals(LoginRequest.FOLLOWING);
+    }
+
+    LoginClaim claim() {
+        return new LoginClaim(sessionId, password, firstResponse);
+    }
+
     void askStanding(ReplicaPair replicas, BooleanSupplier wanted, Consumer<Standing> then) {
-        replicas.ask(Standing.TOPIC, new LoginClaim(sessionId, password, firstResponse).encode(), new Asker() {
+        replicas.ask(Standing.TOPIC, claim().encode(), new Asker() {
             @Override
             public void onAnswer(DirectBuffer answer, int offset, int length) {
                 then.accept(Standing.decode(answer, offset));

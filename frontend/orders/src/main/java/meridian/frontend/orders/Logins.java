@@ -69,6 +69,7 @@ final class Logins {
     private final ReplicaPair replicas;
     private final Intake intake;
     private final SequencedLogins sequenced;
+    private final Followers followers;
     private final BooleanSupplier justWoke;
     private final BooleanSupplier full;
     private final Guesses guesses;
@@ -105,6 +106,7 @@ final class Logins {
                 node.incarnation(),
                 deskAddress,
                 attempt -> retry(attempt, "another login to this session came first"));
+        followers = new Followers(replicas, reception.connectionsPerDesk());
         rationedNanos = sweptNanos = clock.nanoTime();
     }
 
@@ -114,7 +116,10 @@ final class Logins {
 
     void begin(LoginAttempt attempt) {
         String session = attempt.timelineName();
-        if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME) && attempt.timeline() == TimelineName.NONE) {
+        if (!session.isEmpty()
+                && !attempt.onlyFollows()
+                && !session.equals(OrderEntry.SESSION_NAME)
+                && attempt.timeline() == TimelineName.NONE) {
             attempt.connection()
                     .close(
                             Code.PROTOCOL_ERROR,
@@ -129,6 +134,7 @@ final class Logins {
 
     /** While the venue is not working, logins wait here and not in the way into the sequence, which has no bound. */
     int poll(long nowNanos, Health health) {
+        followers.poll(nowNanos);
         if (nowNanos - rationedNanos >= RATION_NANOS) {
             rationedNanos = nowNanos;
             rationed.clear();
@@ -224,6 +230,10 @@ final class Logins {
     /** A login that is bound to fail must not end a connection that works, so where there is one, its first response is looked for. */
     private void onAdmitted(LoginAttempt attempt, Standing standing, boolean isFinal) {
         LoginVerdict verdict = standing.verdict();
+        if (attempt.onlyFollows() && attempt.connection() instanceof Connection connection) {
+            followers.add(connection, attempt.claim(), verdict);
+            return;
+        }
         long first = attempt.firstResponse();
         OptionalLong lostAfter = verdict.responses().lostAfter(attempt.timeline(), first);
         if (lostAfter.isPresent()) {

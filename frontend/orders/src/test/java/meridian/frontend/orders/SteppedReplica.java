@@ -3,6 +3,7 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
@@ -181,6 +184,28 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
             reader.onOutput(channel, key, number, message, 0, message.capacity());
         }
         reader.onEnd();
+    }
+
+    @Override
+    public boolean readNewest(Channel channel, int[] keys, int count, OutputHandler handler) {
+        record Sent(int key, int number, DirectBuffer message) {}
+        List<Sent> all = new ArrayList<>();
+        for (int key : keys) {
+            List<DirectBuffer> stream = responses.getOrDefault(key, List.of());
+            for (int number = 1; number <= stream.size(); number++) {
+                all.add(new Sent(key, number, stream.get(number - 1)));
+            }
+        }
+        all.sort(Comparator.comparingLong(sent -> Envelope.sequence(sent.message(), 0)));
+        all.subList(all.size() - count, all.size())
+                .forEach(sent -> handler.onOutput(
+                        channel,
+                        sent.key(),
+                        sent.number(),
+                        sent.message(),
+                        0,
+                        sent.message().capacity()));
+        return true;
     }
 
     @Override

@@ -43,6 +43,10 @@ public final class Packets {
         return Envelope.begin(encoder, header, bytes, at + PREFIX_BYTES);
     }
 
+    public void add(DirectBuffer message, int offset, int messageLength) {
+        length += write(message, offset, messageLength, bytes, length);
+    }
+
     /** Where the packet after the one at this offset starts. */
     public static int next(DirectBuffer packets, int at) {
         return at + Short.BYTES + Short.toUnsignedInt(packets.getShort(at, BIG_ENDIAN));

@@ -10,6 +10,7 @@ import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.FollowedThroughEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
@@ -29,6 +30,7 @@ import meridian.protocol.sbe.QuoteAcceptedEncoder;
 import meridian.protocol.sbe.RejectedEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.ResponseOfEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
@@ -60,6 +62,9 @@ public final class KnownVersions {
             .withFields(MassCancelEncoder.TEMPLATE_ID, MassCancelEncoder.wholeAccountEncodingOffset())
             .withFields(OpenSessionEncoder.TEMPLATE_ID, OpenSessionEncoder.readOnlyEncodingOffset())
             .withFields(RejectedEncoder.TEMPLATE_ID, RejectedEncoder.allowedEncodingOffset())
+            // Following an account.
+            .withMessage(ResponseOfEncoder.TEMPLATE_ID)
+            .withMessage(FollowedThroughEncoder.TEMPLATE_ID)
             // Amendments.
             .withMessage(AmendInstrumentEncoder.TEMPLATE_ID)
             .withMessage(AmendAccountEncoder.TEMPLATE_ID)

@@ -1,0 +1,131 @@
+package meridian.frontend.orders;
+
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static meridian.frontend.orders.SteppedVenue.BOB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.client.AccountFollower;
+import meridian.client.Response;
+import meridian.platform.net.ClientNetwork;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.soup.LoginRequest;
+import org.junit.jupiter.api.Test;
+
+/** Alice and Bob are two sessions of one account. */
+class FollowingTest {
+    private static final int READER = 77;
+
+    private final SteppedVenue venue = new SteppedVenue();
+
+    private final class Reader implements AccountFollower.Listener {
+        final List<AccountFollower.Sent> heard = new ArrayList<>();
+        final AccountFollower client;
+        String failure;
+
+        Reader(int sessionId, String password) {
+            ClientNetwork network = venue.newNetwork("10.0.2." + sessionId);
+            client = new AccountFollower(network, venue, venue.addresses(), sessionId, password, this);
+            venue.stepAlso(nowNanos -> {
+                network.poll(0);
+                client.doWork(nowNanos);
+            });
+            venue.runMillis(30);
+        }
+
+        @Override
+        public void onResponses(List<AccountFollower.Sent> responses, long throughSequence) {
+            heard.addAll(responses);
+        }
+
+        @Override
+        public void onFailed(String reason) {
+            failure = reason;
+        }
+
+        List<Response> of(int sessionId) {
+            return heard.stream()
+                    .filter(sent -> sent.sessionId() == sessionId)
+                    .map(AccountFollower.Sent::response)
+                    .toList();
+        }
+    }
+
+    @Test
+    void aFollowerHearsEverySessionOnceAndInOrderThroughTheLossOfItsFrontEndAndOfAReplica() {
+        Reader reader = new Reader(ALICE, SteppedVenue.PASSWORD);
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        LibraryClient bob = new LibraryClient(venue, BOB);
+        for (int round = 0; round < 300; round++) {
+            alice.order();
+            bob.order();
+            venue.runMillis(7);
+            if (round == 100) {
+                venue.restart(venue.addresses().indexOf(reader.client.replica()) + 1);
+            } else if (round == 200) {
+                venue.replicas().get(0).kill();
+            }
+        }
+        venue.runMillis(3_000);
+
+        assertThat(alice.outcomes()).hasSize(300);
+        assertThat(reader.of(ALICE)).isEqualTo(alice.responses);
+        assertThat(reader.of(BOB)).isEqualTo(bob.responses);
+        assertThat(reader.heard).extracting(sent -> sent.response().sequence()).isSorted();
+        assertThat(reader.failure).isNull();
+    }
+
+    @Test
+    void followingEndsNoLoginAndAQuietAccountsNewsComesAtOnce() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        Reader reader = new Reader(ALICE, SteppedVenue.PASSWORD);
+        venue.runMillis(20_500);
+        alice.order();
+        venue.runMillis(15);
+
+        assertThat(alice.logins).isOne();
+        assertThat(reader.of(ALICE)).hasExactlyElementsOfTypes(Response.OrderAccepted.class);
+    }
+
+    @Test
+    void aFollowerHearsNothingFromTheRecordThatDisablesItsSession() {
+        venue.openSession(READER);
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        Reader reader = new Reader(READER, SteppedVenue.PASSWORD);
+        venue.disableSession(READER, true);
+        alice.order();
+        venue.runMillis(100);
+
+        assertThat(reader.heard).isEmpty();
+        assertThat(reader.failure).contains("disabled");
+    }
+
+    @Test
+    void aFollowerCannotTrade() {
+        BareClient follower = new BareClient(venue, 1);
+        follower.send(
+                new LoginRequest(Integer.toString(ALICE), SteppedVenue.PASSWORD, LoginRequest.FOLLOWING, 0).encode());
+        venue.runMillis(30);
+        assertThat(follower.closed).isFalse();
+        follower.request(Messages.order(1));
+        venue.runMillis(30);
+
+        assertThat(follower.closed).isTrue();
+        assertThat(venue.core().openOrders()).isZero();
+    }
+
+    @Test
+    void aWrongPasswordAndASessionWithoutAnAccountFollowNothing() {
+        venue.openSession(READER, SessionKind.PriceFeed);
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        List<Reader> readers = List.of(new Reader(ALICE, "a.guess"), new Reader(READER, SteppedVenue.PASSWORD));
+        alice.order();
+        venue.runMillis(15_000);
+
+        assertThat(readers).allSatisfy(reader -> {
+            assertThat(reader.heard).isEmpty();
+            assertThat(reader.failure).isNotNull();
+        });
+    }
+}
