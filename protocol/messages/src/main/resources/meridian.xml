@@ -217,6 +217,24 @@
       <validValue name="Filled">3</validValue>
       <validValue name="Cancelled">4</validValue>
     </enum>
+    <enum name="FixRequestKind" encodingType="uint8">
+      <validValue name="None">0</validValue>
+      <validValue name="NewOrder">1</validValue>
+      <validValue name="Cancel">2</validValue>
+      <validValue name="Replace">3</validValue>
+      <validValue name="MassCancel">4</validValue>
+      <validValue name="Status">5</validValue>
+    </enum>
+    <enum name="FixExecType" encodingType="uint8">
+      <validValue name="Accepted">1</validValue>
+      <validValue name="Filled">2</validValue>
+      <validValue name="Cancelled">3</validValue>
+      <validValue name="Replaced">4</validValue>
+      <validValue name="Triggered">5</validValue>
+      <validValue name="Refused">6</validValue>
+      <validValue name="Status">7</validValue>
+      <validValue name="MassCancelled">8</validValue>
+    </enum>
     <enum name="TriggerKind" encodingType="uint8">
       <validValue name="None">0</validValue>
       <validValue name="Stop">1</validValue>
@@ -313,6 +331,24 @@
     <field name="bids" id="4" type="uint8"/>
     <field name="asks" id="5" type="uint8"/>
     <field name="entries" id="6" type="QuoteEntries"/>
+  </sbe:message>
+  <!-- One FIX message of a trader. The rest of its block is the request that it carries, with a header of its own. -->
+  <sbe:message name="FixRequest" id="19" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="logon" id="2" type="int64"/>
+    <field name="msgSeqNum" id="3" type="int64"/>
+    <field name="displayQuantity" id="4" type="int64"/>
+    <field name="expiresAt" id="5" type="int64"/>
+    <field name="instrumentId" id="6" type="int16"/>
+    <field name="faultyTag" id="7" type="uint16"/>
+    <field name="kind" id="8" type="FixRequestKind"/>
+    <field name="resent" id="9" type="Flag"/>
+    <field name="postOnly" id="10" type="Flag"/>
+    <field name="reduceOnly" id="11" type="Flag"/>
+    <field name="code" id="12" type="char"/>
+    <field name="symbol" id="13" type="Symbol"/>
+    <field name="clOrdId" id="14" type="OrderTag"/>
+    <field name="origClOrdId" id="15" type="OrderTag"/>
   </sbe:message>
   <sbe:message name="SetProtection" id="10" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -604,6 +640,7 @@
     <field name="msgSeqNum" id="3" type="int64"/>
     <field name="fixesCompId" id="4" type="Flag"/>
     <field name="senderCompId" id="5" type="CompId"/>
+    <field name="resets" id="6" type="Flag" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="ClearingResume" id="76" sinceVersion="3">
     <field name="sessionId" id="1" type="int32"/>
@@ -947,6 +984,40 @@
     <field name="reportsKept" id="8" type="int64"/>
     <field name="accepted" id="9" type="Flag"/>
     <field name="senderCompId" id="10" type="CompId"/>
+    <field name="origin" id="11" type="int64" sinceVersion="4"/>
+  </sbe:message>
+  <!-- In the stream of a trader's FIX session. It has all that its FIX message needs, so any front end can send that again. -->
+  <sbe:message name="FixOrderReport" id="187" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="sinceLastReport" id="3" type="int64"/>
+    <field name="reportNumber" id="4" type="int64"/>
+    <field name="timeline" id="5" type="int64"/>
+    <field name="orderId" id="6" type="int64"/>
+    <field name="price" id="7" type="int64"/>
+    <field name="triggerPrice" id="8" type="int64"/>
+    <field name="quantity" id="9" type="int64"/>
+    <field name="openQuantity" id="10" type="int64"/>
+    <field name="filledQuantity" id="11" type="int64"/>
+    <field name="filledValue" id="12" type="int64"/>
+    <field name="executionId" id="13" type="int64"/>
+    <field name="lastPrice" id="14" type="int64"/>
+    <field name="lastQuantity" id="15" type="int64"/>
+    <field name="fee" id="16" type="int64"/>
+    <field name="accountId" id="17" type="int32"/>
+    <field name="count" id="18" type="int32"/>
+    <field name="instrumentId" id="19" type="int16"/>
+    <field name="faultyTag" id="20" type="uint16"/>
+    <field name="execType" id="21" type="FixExecType"/>
+    <field name="kind" id="22" type="FixRequestKind"/>
+    <field name="side" id="23" type="Side"/>
+    <field name="liquidity" id="24" type="Liquidity"/>
+    <field name="refusal" id="25" type="RejectReason"/>
+    <field name="cancelReason" id="26" type="CancelReason"/>
+    <field name="code" id="27" type="char"/>
+    <field name="symbol" id="28" type="Symbol"/>
+    <field name="clOrdId" id="29" type="OrderTag"/>
+    <field name="origClOrdId" id="30" type="OrderTag"/>
   </sbe:message>
   <sbe:message name="ClearingBalanceChanged" id="186" sinceVersion="3">
     <field name="sequence" id="1" type="int64"/>

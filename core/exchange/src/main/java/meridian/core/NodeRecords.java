@@ -106,7 +106,8 @@ final class NodeRecords {
             admin.control().onGenesis(genesis);
         } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)) {
             admin.firms().onReserveNumber(reserve);
-        } else if (input.isWhole(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.BLOCK_LENGTH)) {
+        } else if (input.isWhole(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.resetsEncodingOffset())) {
+            input.zeroIfAbsent(ClearingLogonDecoder.resetsEncodingOffset(), ClearingLogonDecoder.BLOCK_LENGTH);
             admin.firms().onLogon(clearingLogon);
         } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.BLOCK_LENGTH)) {
             admin.firms().onResume(clearingResume);

@@ -7,10 +7,14 @@ import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.AuctionUpdateEncoder;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
+import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
+import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.FollowedThroughEncoder;
+import meridian.protocol.sbe.FixOrderReportEncoder;
+import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
@@ -79,6 +83,11 @@ public final class KnownVersions {
             .withMessage(SetProtectionEncoder.TEMPLATE_ID)
             .withMessage(ProtectionTrippedEncoder.TEMPLATE_ID)
             .withMessage(CancelAfterEncoder.TEMPLATE_ID)
+            // FIX order entry.
+            .withMessage(FixRequestEncoder.TEMPLATE_ID)
+            .withMessage(FixOrderReportEncoder.TEMPLATE_ID)
+            .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.resetsEncodingOffset())
+            .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.originEncodingOffset())
             // Auctions.
             .withMessage(StartAuctionEncoder.TEMPLATE_ID)
             .withMessage(AuctionUpdateEncoder.TEMPLATE_ID)
