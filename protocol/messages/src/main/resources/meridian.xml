@@ -561,6 +561,24 @@
     <field name="maxOpenInterest" id="21" type="int64"/>
     <field name="impactNotional" id="22" type="int64"/>
   </sbe:message>
+  <sbe:message name="SetRoles" id="56" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="roles" id="3" type="uint16"/>
+  </sbe:message>
+  <sbe:message name="SetFeeTier" id="57" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="tier" id="2" type="uint8"/>
+    <field name="spotMakerBps" id="3" type="int16"/>
+    <field name="spotTakerBps" id="4" type="int16"/>
+    <field name="perpetualMakerBps" id="5" type="int16"/>
+    <field name="perpetualTakerBps" id="6" type="int16"/>
+  </sbe:message>
+  <sbe:message name="SetAccountTier" id="58" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="tier" id="3" type="uint8"/>
+  </sbe:message>
   <sbe:message name="AmendAccount" id="38" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>

@@ -12,9 +12,9 @@ import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
-import meridian.protocol.sbe.FollowedThroughEncoder;
 import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.FixRequestEncoder;
+import meridian.protocol.sbe.FollowedThroughEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
@@ -36,7 +36,10 @@ import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
 import meridian.protocol.sbe.ResponseOfEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
+import meridian.protocol.sbe.SetAccountTierEncoder;
+import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
+import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.sbe.StopReplacedEncoder;
 
@@ -83,6 +86,10 @@ public final class KnownVersions {
             .withMessage(SetProtectionEncoder.TEMPLATE_ID)
             .withMessage(ProtectionTrippedEncoder.TEMPLATE_ID)
             .withMessage(CancelAfterEncoder.TEMPLATE_ID)
+            // Staff roles and fee tiers.
+            .withMessage(SetRolesEncoder.TEMPLATE_ID)
+            .withMessage(SetFeeTierEncoder.TEMPLATE_ID)
+            .withMessage(SetAccountTierEncoder.TEMPLATE_ID)
             // FIX order entry.
             .withMessage(FixRequestEncoder.TEMPLATE_ID)
             .withMessage(FixOrderReportEncoder.TEMPLATE_ID)

@@ -1,6 +1,8 @@
 package meridian.reference.model;
 
 import java.util.Objects;
+import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
+import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
@@ -28,6 +30,7 @@ final class Layouts {
                 ListInstrumentDecoder.observedAtEncodingOffset(),
                 ListInstrumentDecoder.feedsEncodingOffset(),
                 ListInstrumentDecoder.auctionEndsAtEncodingOffset());
+        appended(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.resetsEncodingOffset());
         appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
         appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
         appended(
@@ -64,6 +67,8 @@ final class Layouts {
             case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.auctionEndsAtEncodingOffset();
             case OpenSessionDecoder.TEMPLATE_ID -> OpenSessionDecoder.readOnlyEncodingOffset();
             case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.allowedEncodingOffset();
+            case ClearingLogonDecoder.TEMPLATE_ID -> ClearingLogonDecoder.resetsEncodingOffset();
+            case ClearingLogonAnsweredDecoder.TEMPLATE_ID -> ClearingLogonAnsweredDecoder.originEncodingOffset();
             default -> message.sbeBlockLength();
         };
     }

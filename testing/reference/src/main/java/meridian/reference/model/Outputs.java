@@ -341,7 +341,8 @@ final class Outputs {
                         .resumeLimit(session.resumeLimit)
                         .reportsKept(session.reportsKept)
                         .accepted(accepted)
-                        .senderCompId(session.senderCompId));
+                        .senderCompId(session.senderCompId)
+                        .origin(0));
     }
 
     void instrumentUpdate(Instrument instrument) {
