@@ -52,7 +52,6 @@
       <validValue name="Liquidation">3</validValue>
       <validValue name="Deleveraging">4</validValue>
       <validValue name="Settlement">5</validValue>
-      <validValue name="Auction" sinceVersion="4">6</validValue>
     </enum>
     <enum name="InstrumentKind" encodingType="uint8">
       <validValue name="Spot">1</validValue>
@@ -406,7 +405,7 @@
     <field name="feeds" id="29" type="FeedIds" sinceVersion="3"/>
     <field name="quorum" id="30" type="uint8" sinceVersion="3"/>
     <field name="allowFewerFeeds" id="31" type="Flag" sinceVersion="3"/>
-    <field name="auctionEndsAt" id="32" type="int64" sinceVersion="4"/>
+    <field name="auctionMillis" id="32" type="int64" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="OpenAccount" id="22">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -475,7 +474,7 @@
   </sbe:message>
   <sbe:message name="StartAuction" id="44" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
-    <field name="endsAt" id="2" type="int64"/>
+    <field name="millis" id="2" type="int64"/>
     <field name="books" id="3" type="BookSet"/>
   </sbe:message>
   <sbe:message name="BlockAccount" id="29">

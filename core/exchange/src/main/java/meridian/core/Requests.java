@@ -279,7 +279,7 @@ final class Requests {
                 withDone(input.bind(new ListInstrumentDecoder()::wrap), markets::onListInstrument),
                 ListInstrumentDecoder.observedAtEncodingOffset(),
                 ListInstrumentDecoder.feedsEncodingOffset(),
-                ListInstrumentDecoder.auctionEndsAtEncodingOffset(),
+                ListInstrumentDecoder.auctionMillisEncodingOffset(),
                 ListInstrumentDecoder.BLOCK_LENGTH);
         operator(
                 SetFeedsDecoder.TEMPLATE_ID,

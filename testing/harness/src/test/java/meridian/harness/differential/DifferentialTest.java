@@ -43,7 +43,7 @@ class DifferentialTest {
 
     private static boolean needsVersionFour(Enum<?> outcome) {
         return outcome == RejectReason.VersionInUse
-                || Stream.<Enum<?>>of(RejectReason.InvalidTriggerPrice, CancelReason.PairedOrder, Liquidity.Auction)
+                || Stream.<Enum<?>>of(RejectReason.InvalidTriggerPrice, CancelReason.PairedOrder)
                         .anyMatch(first ->
                                 first.getClass() == outcome.getClass() && first.ordinal() <= outcome.ordinal());
     }

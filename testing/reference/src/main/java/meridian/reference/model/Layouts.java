@@ -29,7 +29,7 @@ final class Layouts {
                 ListInstrumentDecoder.TEMPLATE_ID,
                 ListInstrumentDecoder.observedAtEncodingOffset(),
                 ListInstrumentDecoder.feedsEncodingOffset(),
-                ListInstrumentDecoder.auctionEndsAtEncodingOffset());
+                ListInstrumentDecoder.auctionMillisEncodingOffset());
         appended(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.resetsEncodingOffset());
         appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
         appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
@@ -64,7 +64,7 @@ final class Layouts {
         }
         return switch (message.sbeTemplateId()) {
             case MassCancelDecoder.TEMPLATE_ID -> MassCancelDecoder.wholeAccountEncodingOffset();
-            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.auctionEndsAtEncodingOffset();
+            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.auctionMillisEncodingOffset();
             case OpenSessionDecoder.TEMPLATE_ID -> OpenSessionDecoder.readOnlyEncodingOffset();
             case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.allowedEncodingOffset();
             case ClearingLogonDecoder.TEMPLATE_ID -> ClearingLogonDecoder.resetsEncodingOffset();
