@@ -5,8 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.EnumSet;
 import java.util.Set;
 import meridian.protocol.Envelope;
+import meridian.protocol.Quotes;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import org.agrona.DirectBuffer;
 
 /**
@@ -30,7 +35,6 @@ public final class Waste {
     public static final int QUICK_LOGINS = 4;
 
     private static final int UNIT_BYTES = 64;
-    private static final int TRADERS_REQUEST_BYTES = UNIT_BYTES;
     private static final int OPERATORS_REQUEST_BYTES = 3 * UNIT_BYTES;
 
     /** The sequence charges nothing for the first three. The next two are not requests at all, and a session may have no rate limit. The last has claimed the privileges of a close. */
@@ -45,9 +49,32 @@ public final class Waste {
     private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 
     /** Bytes beyond any real request are waste whatever the outcome, so they are counted before thousands can be in flight. */
-    public static int unitsOfPadding(int requestBytes, boolean runsTheVenue) {
-        int excessBytes = requestBytes - (runsTheVenue ? OPERATORS_REQUEST_BYTES : TRADERS_REQUEST_BYTES);
-        return excessBytes <= 0 ? 0 : (excessBytes + UNIT_BYTES - 1) / UNIT_BYTES;
+    public static int unitsOfPadding(DirectBuffer request, int offset, int length, boolean runsTheVenue) {
+        return length <= UNIT_BYTES
+                ? 0
+                : Math.max(
+                        0,
+                        units(length)
+                                - units(
+                                        runsTheVenue
+                                                ? OPERATORS_REQUEST_BYTES
+                                                : tradersRequestBytes(request, offset, length)));
+    }
+
+    /** At least one. */
+    public static int units(int bytes) {
+        return Math.max(1, (bytes + UNIT_BYTES - 1) / UNIT_BYTES);
+    }
+
+    private static int tradersRequestBytes(DirectBuffer request, int offset, int length) {
+        return Envelope.HEADER_BYTES
+                + switch (Envelope.templateId(request, offset)) {
+                    case ExtendedOrderDecoder.TEMPLATE_ID -> ExtendedOrderDecoder.BLOCK_LENGTH;
+                    case ReplaceAccountOrderDecoder.TEMPLATE_ID -> ReplaceAccountOrderDecoder.BLOCK_LENGTH;
+                    case MassQuoteDecoder.TEMPLATE_ID ->
+                        Quotes.blockLength(Math.min(Quotes.MAX_ENTRIES, Quotes.entries(request, offset, length)));
+                    default -> NewOrderDecoder.BLOCK_LENGTH;
+                };
     }
 
     /** Whether this response shows that its request was a unit of waste. */

@@ -72,7 +72,7 @@ final class ClientPackets implements LinkHandler {
     }
 
     private void onChatter(Connection connection, int length) throws MalformedPacketException {
-        int units = 1 + Waste.unitsOfPadding(length, false);
+        int units = Waste.units(length);
         if (connection.accepted() && connection.session() != null) {
             connection.session().flow().countWaste(units);
         } else if (!connection.toleratesChatter(units)) {

@@ -92,7 +92,7 @@ final class LiveSession {
         } else {
             flow.onRequest(request, offset, length);
         }
-        int waste = Waste.unitsOfPadding(length, connection.runsTheVenue())
+        int waste = Waste.unitsOfPadding(request, offset, length, connection.runsTheVenue())
                 + (Envelope.isShed(Envelope.templateId(request, offset), length) ? 1 : 0);
         if (waste != 0) {
             flow.countWaste(waste);

@@ -102,7 +102,7 @@ final class Place {
 
     /** Shares are weighted by what each session used to send, so a crowd that comes does not displace a market maker. */
     private double sendOldest() {
-        double orders = session.oldestIsCancel() ? CANCEL_IN_ORDERS : 1;
+        double orders = session.oldestIsCancel() ? CANCEL_IN_ORDERS : session.oldestUnits();
         session.sendOldest();
         double fair = admission.fairShare();
         share = Math.min(fair + LONGEST_LEAD_IN_ORDERS, Math.max(share, fair) + orders / (1 + session.usualPerVisit()));

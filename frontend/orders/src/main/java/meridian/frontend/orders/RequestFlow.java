@@ -143,6 +143,11 @@ final class RequestFlow {
         return usualPerVisit;
     }
 
+    /** A mass quote weighs more than an order, as it does in the session's allowance. */
+    int oldestUnits() {
+        return Waste.units(backlog.oldestLength());
+    }
+
     boolean oldestIsCancel() {
         return Envelope.isCancel(backlog.oldest(), backlog.oldestOffset());
     }
