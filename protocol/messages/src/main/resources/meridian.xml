@@ -310,6 +310,7 @@
     <field name="orderRef" id="2" type="int64"/>
     <field name="sessionId" id="3" type="int32"/>
     <field name="tag" id="4" type="OrderTag"/>
+    <field name="instrumentId" id="5" type="int16"/>
   </sbe:message>
   <!-- It begins as a ReplaceStop does. -->
   <sbe:message name="ReplaceAccountOrder" id="12" sinceVersion="4">
@@ -321,6 +322,7 @@
     <field name="triggerPrice" id="6" type="int64"/>
     <field name="sessionId" id="7" type="int32"/>
     <field name="tag" id="8" type="OrderTag"/>
+    <field name="instrumentId" id="9" type="int16"/>
   </sbe:message>
   <!-- The bids come first. The block may end after the last entry that is used. -->
   <sbe:message name="MassQuote" id="9" sinceVersion="4">
@@ -743,6 +745,9 @@
     <field name="expiresAt" id="12" type="int64"/>
     <field name="quoteAmount" id="13" type="int64"/>
     <field name="tag" id="14" type="OrderTag"/>
+    <field name="orderType" id="15" type="OrderType"/>
+    <field name="timeInForce" id="16" type="TimeInForce"/>
+    <field name="reduceOnly" id="17" type="Flag"/>
   </sbe:message>
   <sbe:message name="OrderFilled" id="104">
     <field name="sequence" id="1" type="int64"/>

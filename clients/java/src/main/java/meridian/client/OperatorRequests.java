@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import meridian.client.keys.ApiKey;
 import meridian.protocol.Credential;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.sbe.ActivateEncoder;
@@ -134,6 +135,21 @@ public abstract class OperatorRequests {
                 .firmId(firmId)
                 .senderCompId(Fix.checkCompId(senderCompId))
                 .putCredential(checked(credential), 0, Credential.LENGTH));
+    }
+
+    /** Opens the session of a new API key. Only a salted hash of its password is sent. To revoke it, disable that session. */
+    public CompletableFuture<Response.Done> openApiKey(
+            ApiKey key, String secret, int accountId, boolean readOnly, int ordersPerSecond, int burst) {
+        return call(buffer -> new OpenSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(key.sessionId())
+                .kind(SessionKind.Trader)
+                .accountId(accountId)
+                .ordersPerSecond(ordersPerSecond)
+                .burst(burst)
+                .readOnly(flag(readOnly))
+                .keyNonce(key.nonce())
+                .putCredential(Credential.of(ApiKey.password(secret)), 0, Credential.LENGTH));
     }
 
     /** It holds from the session's next Logon. */

@@ -15,7 +15,32 @@ public record Order(
         TimeInForce timeInForce,
         SelfTradeRule selfTradeRule,
         boolean isReduceOnly,
-        long displayQuantity) {
+        long displayQuantity,
+        ExtendedTerms extended) {
+
+    /** An order with no extended terms. */
+    public Order(
+            int instrumentId,
+            Side side,
+            OrderType type,
+            long price,
+            long quantity,
+            TimeInForce timeInForce,
+            SelfTradeRule selfTradeRule,
+            boolean isReduceOnly,
+            long displayQuantity) {
+        this(
+                instrumentId,
+                side,
+                type,
+                price,
+                quantity,
+                timeInForce,
+                selfTradeRule,
+                isReduceOnly,
+                displayQuantity,
+                ExtendedTerms.NONE);
+    }
 
     /** Good till cancelled, unless told otherwise. */
     public static Order limit(int instrumentId, Side side, long price, long quantity) {
@@ -27,25 +52,62 @@ public record Order(
         return plain(instrumentId, side, OrderType.Market, 0, quantity, TimeInForce.ImmediateOrCancel);
     }
 
+    /** Buys on a spot book as much as these quote atoms pay for. The fee comes on top. Its acceptance has the quantity. */
+    public static Order marketBuyFor(int instrumentId, long quoteAmount) {
+        return market(instrumentId, Side.Buy, 0).with(ExtendedTerms.NONE.withQuoteAmount(quoteAmount));
+    }
+
     private static Order plain(
             int instrumentId, Side side, OrderType type, long price, long quantity, TimeInForce life) {
         return new Order(instrumentId, side, type, price, quantity, life, SelfTradeRule.CancelResting, false, 0);
     }
 
     public Order timeInForce(TimeInForce life) {
-        return new Order(instrumentId, side, type, price, quantity, life, selfTradeRule, isReduceOnly, displayQuantity);
+        return new Order(
+                instrumentId,
+                side,
+                type,
+                price,
+                quantity,
+                life,
+                selfTradeRule,
+                isReduceOnly,
+                displayQuantity,
+                extended);
     }
 
     public Order selfTradeRule(SelfTradeRule rule) {
-        return new Order(instrumentId, side, type, price, quantity, timeInForce, rule, isReduceOnly, displayQuantity);
+        return new Order(
+                instrumentId, side, type, price, quantity, timeInForce, rule, isReduceOnly, displayQuantity, extended);
     }
 
     public Order reduceOnly() {
-        return new Order(instrumentId, side, type, price, quantity, timeInForce, selfTradeRule, true, displayQuantity);
+        return new Order(
+                instrumentId, side, type, price, quantity, timeInForce, selfTradeRule, true, displayQuantity, extended);
     }
 
     /** Makes it an iceberg, which needs rules version 2. */
     public Order displaying(long shown) {
-        return new Order(instrumentId, side, type, price, quantity, timeInForce, selfTradeRule, isReduceOnly, shown);
+        return new Order(
+                instrumentId, side, type, price, quantity, timeInForce, selfTradeRule, isReduceOnly, shown, extended);
+    }
+
+    /** Gives it a name of your own. While the account has that tag, another order with it is rejected as {@code DuplicateTag}. */
+    public Order withTag(String tag) {
+        return with(extended.withTag(OrderName.tag(tag).tag()));
+    }
+
+    private Order with(ExtendedTerms terms) {
+        return new Order(
+                instrumentId,
+                side,
+                type,
+                price,
+                quantity,
+                timeInForce,
+                selfTradeRule,
+                isReduceOnly,
+                displayQuantity,
+                terms);
     }
 }

@@ -12,8 +12,7 @@ public final class RejectedException extends RuntimeException {
                 (rejection.clientOrderId() == 0
                                 ? "a request was not sent: "
                                 : "request " + rejection.clientOrderId() + " was rejected: ")
-                        + rejection.reason()
-                        + (rejection.detail() == 0 ? "" : " (" + rejection.detail() + ")"),
+                        + RejectionText.IN_UNITS.of(rejection),
                 null,
                 false,
                 false);
@@ -23,7 +22,7 @@ public final class RejectedException extends RuntimeException {
     /** For an order or a price beyond its session's window. It has no ID, so its header is all zeros. */
     static RejectedException forRefusal() {
         return new RejectedException(
-                new Response.Rejected(new Response.Header(0, 0, 0, 0), RejectReason.Overloaded, 0));
+                new Response.Rejected(new Response.Header(0, 0, 0, 0), RejectReason.Overloaded, 0, 0, 0));
     }
 
     /**

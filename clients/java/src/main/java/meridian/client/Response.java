@@ -35,9 +35,11 @@ public sealed interface Response {
 
     record LoggedOut(Header header, int epoch) implements Response {}
 
-    record Rejected(Header header, RejectReason reason, long detail) implements Response {}
+    /** If a limit was passed, {@code allowed} is that limit and {@code actual} the value that passed it. Otherwise both are 0. */
+    record Rejected(Header header, RejectReason reason, long detail, long allowed, long actual) implements Response {}
 
-    record OrderAccepted(Header header, int instrumentId, Side side, long price, long quantity) implements Response {
+    record OrderAccepted(Header header, int instrumentId, Side side, long price, long quantity, ExtendedTerms extended)
+            implements Response {
         /** How the session names this order from now on. */
         public long orderRef() {
             return clientOrderId();
@@ -78,6 +80,9 @@ public sealed interface Response {
     record MassCancelled(Header header, int count, boolean unfinished) implements Response {}
 
     record Done(Header header) implements Response {}
+
+    /** Another session's order has been cancelled or replaced as asked. That session hears how. */
+    record DoneForOrder(Header header, int sessionId, long orderRef) implements Response {}
 
     /** Its penalty and payment have each come as a {@link BalanceChanged} too. */
     record Liquidated(Header header, int instrumentId, long quantity, long penalty, long insurancePaid, boolean isCopy)

@@ -3,6 +3,8 @@ package meridian.client;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.DoneForOrderDecoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.LoggedInDecoder;
@@ -40,12 +42,37 @@ public final class Responses {
             }
             case RejectedDecoder.TEMPLATE_ID -> {
                 var fields = new RejectedDecoder().wrapAndApplyHeader(message, offset, sbe);
-                yield new Response.Rejected(header, fields.reason(), fields.detail());
+                boolean hasFigures = sbe.version() >= RejectedDecoder.allowedSinceVersion();
+                yield new Response.Rejected(
+                        header,
+                        fields.reason(),
+                        fields.detail(),
+                        hasFigures ? fields.allowed() : 0,
+                        hasFigures ? fields.actual() : 0);
             }
             case OrderAcceptedDecoder.TEMPLATE_ID -> {
                 var fields = new OrderAcceptedDecoder().wrapAndApplyHeader(message, offset, sbe);
                 yield new Response.OrderAccepted(
-                        header, fields.instrumentId(), fields.side(), fields.price(), fields.quantity());
+                        header,
+                        fields.instrumentId(),
+                        fields.side(),
+                        fields.price(),
+                        fields.quantity(),
+                        ExtendedTerms.NONE);
+            }
+            case ExtendedOrderAcceptedDecoder.TEMPLATE_ID -> {
+                var fields = new ExtendedOrderAcceptedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.OrderAccepted(
+                        header,
+                        fields.instrumentId(),
+                        fields.side(),
+                        fields.price(),
+                        fields.quantity(),
+                        new ExtendedTerms(fields.tag(), fields.quoteAmount()));
+            }
+            case DoneForOrderDecoder.TEMPLATE_ID -> {
+                var fields = new DoneForOrderDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.DoneForOrder(header, fields.sessionId(), fields.orderRef());
             }
             case OrderFilledDecoder.TEMPLATE_ID -> {
                 var fields = new OrderFilledDecoder().wrapAndApplyHeader(message, offset, sbe);

@@ -7,9 +7,12 @@ import static meridian.client.FieldValues.int16;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 
 /**
@@ -39,19 +42,20 @@ public final class TraderClient implements AutoCloseable {
 
     /** Its fills follow the acceptance, at the listener. */
     public CompletableFuture<Response.OrderAccepted> place(Order order) {
-        return session.call(
-                Response.OrderAccepted.class,
-                buffer -> new NewOrderEncoder()
-                        .wrapAndApplyHeader(buffer, 0, header())
-                        .instrumentId(int16(order.instrumentId()))
-                        .side(order.side())
-                        .orderType(order.type())
-                        .timeInForce(order.timeInForce())
-                        .selfTradeRule(order.selfTradeRule())
-                        .reduceOnly(flag(order.isReduceOnly()))
-                        .price(order.price())
-                        .quantity(order.quantity())
-                        .displayQuantity(order.displayQuantity()));
+        return session.call(Response.OrderAccepted.class, buffer -> {
+            new NewOrderEncoder()
+                    .wrapAndApplyHeader(buffer, 0, header())
+                    .instrumentId(int16(order.instrumentId()))
+                    .side(order.side())
+                    .orderType(order.type())
+                    .timeInForce(order.timeInForce())
+                    .selfTradeRule(order.selfTradeRule())
+                    .reduceOnly(flag(order.isReduceOnly()))
+                    .price(order.price())
+                    .quantity(order.quantity())
+                    .displayQuantity(order.displayQuantity());
+            order.extended().addTo(buffer);
+        });
     }
 
     public CompletableFuture<Response.OrderCancelled> cancel(long orderRef) {
@@ -83,6 +87,54 @@ public final class TraderClient implements AutoCloseable {
                 buffer -> new MassCancelEncoder()
                         .wrapAndApplyHeader(buffer, 0, header())
                         .instrumentId(int16(instrumentId)));
+    }
+
+    /**
+     * Cancels an order of any session of the account.
+     *
+     * @param instrumentId the order's, or 0 for any
+     * @return {@code OrderCancelled} if the order is this session's, and otherwise {@code DoneForOrder}
+     */
+    public CompletableFuture<Response> cancelInAccount(OrderName order, int instrumentId) {
+        return session.call(
+                Response.class,
+                buffer -> new CancelAccountOrderEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .tag(order.tag())
+                        .sessionId(order.sessionId())
+                        .orderRef(order.orderRef())
+                        .instrumentId(int16(instrumentId)));
+    }
+
+    /**
+     * Replaces an order of any session of the account. A price, quantity or trigger of 0 stays as it is.
+     *
+     * @param instrumentId the order's, or 0 for any
+     * @return as {@link #replace} does if the order is this session's, and otherwise {@code DoneForOrder}
+     */
+    public CompletableFuture<Response> replaceInAccount(
+            OrderName order, int instrumentId, long price, long quantity, long triggerPrice) {
+        return session.call(
+                Response.class,
+                buffer -> new ReplaceAccountOrderEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .tag(order.tag())
+                        .sessionId(order.sessionId())
+                        .orderRef(order.orderRef())
+                        .instrumentId(int16(instrumentId))
+                        .price(price)
+                        .quantity(quantity)
+                        .triggerPrice(triggerPrice));
+    }
+
+    /** Cancels the orders of every session of the account, on one instrument or with 0 on all. Each session hears of its own. */
+    public CompletableFuture<Response.MassCancelled> cancelAllOfAccount(int instrumentId) {
+        return session.call(
+                Response.MassCancelled.class,
+                buffer -> new MassCancelEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .instrumentId(int16(instrumentId))
+                        .wholeAccount(Flag.Yes));
     }
 
     /** Waits until every request made so far has an outcome, be it a rejection. */

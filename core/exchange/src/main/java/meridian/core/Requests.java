@@ -9,12 +9,15 @@ import meridian.core.admin.Members;
 import meridian.core.admin.RuleSwitch;
 import meridian.core.admin.Treasury;
 import meridian.core.admin.VersionSwitch;
+import meridian.core.state.OpenOrders;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.SweepQuotas;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.core.trading.AccountOrders;
 import meridian.core.trading.Cancels;
+import meridian.core.trading.ExtendedEntry;
 import meridian.core.trading.MassCancels;
 import meridian.core.trading.OrderEntry;
 import meridian.core.trading.Trading;
@@ -26,10 +29,12 @@ import meridian.core.wire.Responses;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
+import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
@@ -45,6 +50,7 @@ import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityDecoder;
@@ -77,6 +83,7 @@ final class Requests {
     private final Input input;
     private final Venue venue;
     private final SweepQuotas sweepQuotas;
+    private final OpenOrders openOrders;
     /** The sender, and then the order that it places or names. */
     private final Ticket ticket;
 
@@ -100,6 +107,7 @@ final class Requests {
         this.input = input;
         this.venue = state.venue;
         this.sweepQuotas = state.sweepQuotas;
+        this.openOrders = state.openOrders;
         this.ticket = new Ticket(state);
         this.session = ticket.session;
         this.responses = responses;
@@ -114,6 +122,7 @@ final class Requests {
         this.cancel = input.bindRequest(CancelRequest::new);
         this.replace = input.bindRequest(ReplaceRequest::new);
         routeTraders(trading.massCancels());
+        routeTags(trading.extendedEntry(), trading.accountOrders());
         routeMarkets(admin.markets());
         routeMembers(admin.members());
         routeFirms(admin.firms());
@@ -134,6 +143,7 @@ final class Requests {
             return;
         }
         long clientOrderId = session.nextClientOrderId();
+        responses.breach.forget();
         RejectReason refusal = admit(clientOrderId);
         if (refusal != null) {
             long detail = switch (refusal) {
@@ -142,14 +152,15 @@ final class Requests {
                 case SimilarReference -> treasury.similarReference();
                 default -> 0;
             };
-            responses.rejected(session, clientOrderId, refusal, detail);
+            responses.rejected(
+                    session, clientOrderId, detail == 0 ? refusal : responses.breach.of(refusal, detail, 0, 0));
         }
         session.countRequest();
     }
 
     void rejectUnread(int sessionId) {
         if (session.find(sessionId)) {
-            responses.rejected(session, session.nextClientOrderId(), RejectReason.RejectedByOperator, 0);
+            responses.rejected(session, session.nextClientOrderId(), RejectReason.RejectedByOperator);
             session.countRequest();
         }
     }
@@ -164,13 +175,14 @@ final class Requests {
         }
         barred = whyBarred();
         boolean cancelling = input.templateId() == CancelOrderDecoder.TEMPLATE_ID
-                || input.templateId() == MassCancelDecoder.TEMPLATE_ID;
+                || input.templateId() == MassCancelDecoder.TEMPLATE_ID
+                || input.templateId() == CancelAccountOrderDecoder.TEMPLATE_ID;
         if (barred != null && !cancelling) {
             return barred;
         }
-        int openBefore = session.openOrders();
+        int openBefore = openOrders.count();
         RejectReason refusal = dispatch(clientOrderId);
-        boolean usefulCancel = session.openOrders() < openBefore && cancelling;
+        boolean usefulCancel = openOrders.count() < openBefore && cancelling;
         if (barred != null && !usefulCancel) {
             return barred;
         }
@@ -190,7 +202,8 @@ final class Requests {
     }
 
     private boolean closesAtOnce() {
-        return input.templateId() == NewOrderDecoder.TEMPLATE_ID
+        return (input.templateId() == NewOrderDecoder.TEMPLATE_ID
+                        || input.templateId() == ExtendedOrderDecoder.TEMPLATE_ID)
                 && checkForm() == null
                 && newOrder.reduceOnly() == Flag.Yes
                 && newOrder.timeInForce() == TimeInForce.ImmediateOrCancel;
@@ -198,7 +211,7 @@ final class Requests {
 
     /** Nearly all requests are a trader's, in the present form of one of three templates, and so would pass the checks of form. */
     private RejectReason dispatch(long clientOrderId) {
-        int template = session.isTrader() ? input.templateId() : 0;
+        int template = session.mayTrade() ? input.templateId() : 0;
         if (template == NewOrderDecoder.TEMPLATE_ID && input.isExactly(NewOrderDecoder.BLOCK_LENGTH)) {
             return entry.onNewOrder(ticket, clientOrderId, newOrder);
         }
@@ -232,7 +245,7 @@ final class Requests {
         if (!input.holds(template.shortestBlock())) {
             return RejectReason.Malformed;
         }
-        if ((template.senders() & bit(session.kind())) == 0) {
+        if ((template.senders() & bit(session.kind())) == 0 || session.isReadOnly()) {
             return RejectReason.NotPermitted;
         }
         return input.isZeroFrom(template.longestBlock()) ? null : RejectReason.FeatureNotActive;
@@ -265,6 +278,28 @@ final class Requests {
                 MassCancelDecoder.BLOCK_LENGTH,
                 traders,
                 id -> massCancels.onMassCancel(session, id, massCancel, barred));
+    }
+
+    private void routeTags(ExtendedEntry extendedEntry, AccountOrders accountOrders) {
+        int traders = bit(SessionKind.Trader);
+        ExtendedOrderDecoder order = input.bind(new ExtendedOrderDecoder()::wrap);
+        route(
+                ExtendedOrderDecoder.TEMPLATE_ID,
+                ExtendedOrderDecoder.BLOCK_LENGTH,
+                traders,
+                id -> extendedEntry.onOrder(ticket, id, newOrder, order));
+        CancelAccountOrderDecoder cancelAny = input.bind(new CancelAccountOrderDecoder()::wrap);
+        route(
+                CancelAccountOrderDecoder.TEMPLATE_ID,
+                CancelAccountOrderDecoder.BLOCK_LENGTH,
+                traders,
+                id -> accountOrders.onCancel(ticket, id, cancelAny));
+        ReplaceAccountOrderDecoder replaceAny = input.bind(new ReplaceAccountOrderDecoder()::wrap);
+        route(
+                ReplaceAccountOrderDecoder.TEMPLATE_ID,
+                ReplaceAccountOrderDecoder.BLOCK_LENGTH,
+                traders,
+                id -> accountOrders.onReplace(ticket, id, replaceAny));
     }
 
     private void routeMarkets(Markets markets) {

@@ -7,6 +7,7 @@ import meridian.delivery.topics.BookRange;
 import meridian.delivery.topics.FeedHistory;
 import meridian.delivery.topics.FeedNumbers;
 import meridian.delivery.topics.Query;
+import meridian.delivery.topics.WholeQuery;
 import meridian.marketdata.display.Display;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -42,6 +43,8 @@ final class Publisher implements Role {
                         FeedHistory.TOPIC,
                         this::readHistory,
                         Query.TOPIC,
+                        this::answer,
+                        WholeQuery.TOPIC,
                         this::answer));
         operators = new PacedLooks(replica);
         // This may be a witness, so traders' queries share the time that their reading of books has.

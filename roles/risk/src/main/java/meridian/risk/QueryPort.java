@@ -3,6 +3,7 @@ package meridian.risk;
 import java.util.Map;
 import meridian.delivery.Question;
 import meridian.delivery.topics.Query;
+import meridian.delivery.topics.WholeQuery;
 import meridian.platform.NodeRole;
 import meridian.replica.ReplicaContext;
 import meridian.replica.serve.FrontEnds;
@@ -21,7 +22,11 @@ final class QueryPort {
         accounts = new PacedLooks(replica);
         listings = new PacedLooks(replica);
         operators = new PacedLooks(replica);
-        frontEnds = new FrontEnds(replica, NodeRole.RISK, null, Map.of(Query.TOPIC, this::onQuestion));
+        frontEnds = new FrontEnds(
+                replica,
+                NodeRole.RISK,
+                null,
+                Map.of(Query.TOPIC, this::onQuestion, WholeQuery.TOPIC, this::onQuestion));
         queries = new Queries(frontEnds, accounts, listings, operators);
     }
 

@@ -32,8 +32,10 @@ import meridian.operator.cli.trading.AccountCommand;
 import meridian.operator.cli.trading.BookCommand;
 import meridian.operator.cli.trading.CancelCommand;
 import meridian.operator.cli.trading.OrderCommand;
+import meridian.operator.cli.trading.OrdersCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
+import meridian.operator.cli.venue.ApiKeyCommand;
 import meridian.operator.cli.venue.ClearingCommands;
 import meridian.operator.cli.venue.ClusterVersionCommand;
 import meridian.operator.cli.venue.DisableSessionCommand;
@@ -58,6 +60,7 @@ public final class Commands {
                     "Trade",
                     List.of(
                             OrderCommand.class,
+                            OrdersCommand.class,
                             CancelCommand.class,
                             BookCommand.class,
                             AccountCommand.class,
@@ -69,6 +72,7 @@ public final class Commands {
                             ListingCommands.ListInstrument.class,
                             AccountCommands.OpenAccount.class,
                             AccountCommands.OpenSession.class,
+                            ApiKeyCommand.class,
                             ClearingCommands.OpenSession.class,
                             ClearingCommands.SetSenderCompId.class,
                             ClearingCommands.Reports.class,

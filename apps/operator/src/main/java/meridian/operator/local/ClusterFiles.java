@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import meridian.migration.Migration;
 import meridian.operator.OperatorException;
+import meridian.operator.venue.MasterKeyFile;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
 import meridian.platform.config.DatabaseFile;
@@ -51,6 +52,7 @@ record ClusterFiles(Path directory, ClusterConfig config) {
         config.keys().ifPresent(keys -> paths.add(keys.directory()));
         paths.addAll(Migration.filesBeside(file));
         paths.add(DatabaseFile.beside(file));
+        paths.add(MasterKeyFile.beside(file).file());
         paths.addAll(List.of(directory.resolve("logs"), Passwords.beside(file).file(), directory.resolve("run"), file));
         return paths;
     }

@@ -16,6 +16,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.keys.KeyMaker;
+import meridian.operator.venue.MasterKeyFile;
 import meridian.operator.venue.Passwords;
 import meridian.operator.venue.Venue;
 import meridian.platform.ClusterConfig;
@@ -61,6 +62,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             new ClusterFiles(layout.directory(), config).reserve();
             Passwords.beside(file).put(Passwords.FIRST_OPERATOR, password);
+            MasterKeyFile.beside(file).create();
             if (config.keys().isPresent()) {
                 KeyMaker.makeMissing(config, List.of(AdminClient.operatorName()));
             }

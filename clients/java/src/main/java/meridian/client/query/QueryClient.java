@@ -4,16 +4,23 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import meridian.client.OrderName;
 import meridian.client.connection.ConnectionListener;
 import meridian.client.connection.SoupReplicaConnection;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
+import meridian.protocol.QueryLimits;
 import meridian.protocol.sbe.AccountQueryEncoder;
+import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.OrderQueryEncoder;
+import meridian.protocol.sbe.OrderReportDecoder;
+import meridian.protocol.sbe.OrdersQueryEncoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
 import meridian.protocol.sbe.ReferenceQueryEncoder;
@@ -95,6 +102,76 @@ public final class QueryClient extends SoupReplicaConnection {
                 .accountId(accountId)));
     }
 
+    /**
+     * An account's open orders: by session, then by instrument, and then oldest first. Up to 511 come in one answer. More take several, and
+     * the list then has every order that was open throughout.
+     *
+     * @param accountId 0 for the session's own
+     * @param instrumentId 0 for all
+     */
+    public List<OwnOrder> openOrders(int accountId, int instrumentId) {
+        List<OwnOrder> orders = new ArrayList<>();
+        for (int stepBack = 1; ; ) {
+            try {
+                List<OwnOrder> page = openOrdersAfter(
+                        accountId, instrumentId, orders.isEmpty() ? null : orders.get(orders.size() - 1));
+                orders.addAll(page);
+                if (page.size() < QueryLimits.ORDERS_PER_ANSWER) {
+                    return orders;
+                }
+                stepBack = 1;
+            } catch (QueryException e) {
+                if (refusal != RefusalReason.UnknownOrder) {
+                    throw e;
+                }
+                orders.subList(Math.max(0, orders.size() - stepBack), orders.size())
+                        .clear();
+                stepBack *= 2;
+            }
+        }
+    }
+
+    private List<OwnOrder> openOrdersAfter(int accountId, int instrumentId, OwnOrder last) {
+        return ask(() -> {
+                    OrdersQueryEncoder page = request(new OrdersQueryEncoder())
+                            .queryId(queryId)
+                            .minSequence(minSequence)
+                            .accountId(accountId)
+                            .instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE))
+                            .afterSessionId(0);
+                    return last == null
+                            ? page
+                            : page.afterSessionId(last.sessionId())
+                                    .afterInstrumentId((short) last.instrumentId())
+                                    .afterOrderId(last.orderId())
+                                    .afterOrderRef(last.orderRef());
+                })
+                .all(new OrderReportDecoder(), OwnOrder::of);
+    }
+
+    /** Finds an open order. By its tag, it also finds one that has ended, for as long as the account has that tag. */
+    public Optional<OwnOrder> order(int accountId, OrderName name) {
+        return ask(() -> request(new OrderQueryEncoder())
+                        .queryId(queryId)
+                        .minSequence(minSequence)
+                        .accountId(accountId)
+                        .sessionId(name.sessionId())
+                        .orderRef(name.orderRef())
+                        .tag(name.tag()))
+                .all(new OrderReportDecoder(), OwnOrder::of)
+                .stream()
+                .findFirst();
+    }
+
+    /** An account's API keys, oldest first. Those that are disabled have been revoked. */
+    public List<SessionTerms> apiKeys(int accountId) {
+        return ask(() -> request(new ApiKeysQueryEncoder())
+                        .queryId(queryId)
+                        .minSequence(minSequence)
+                        .accountId(accountId))
+                .all(new SessionReportDecoder(), SessionTerms::of);
+    }
+
     public ReferenceData reference() {
         return ReferenceData.of(
                 ask(() -> request(new ReferenceQueryEncoder()).queryId(queryId).minSequence(minSequence)));
@@ -116,6 +193,11 @@ public final class QueryClient extends SoupReplicaConnection {
     /** For operators only. */
     public SessionKind sessionKind(int sessionId) {
         return session(sessionId).kind();
+    }
+
+    /** For operators only. */
+    public SessionTerms sessionTerms(int sessionId) {
+        return SessionTerms.of(session(sessionId));
     }
 
     /** Whether a client is using the session for requests. For operators only. */

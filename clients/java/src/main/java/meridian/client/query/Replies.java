@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -32,7 +33,8 @@ final class Replies {
         for (DirectBuffer message : messages) {
             if (Envelope.templateId(message, 0) == decoder.sbeTemplateId()) {
                 int blockLength = message.capacity() - Envelope.HEADER_BYTES;
-                decoder.wrap(message, Envelope.HEADER_BYTES, blockLength, decoder.sbeSchemaVersion());
+                int version = new MessageHeaderDecoder().wrap(message, 0).version();
+                decoder.wrap(message, Envelope.HEADER_BYTES, blockLength, version);
                 values.add(read.apply(decoder));
             }
         }

@@ -46,6 +46,13 @@ public final class PacedLooks {
                 question, MICROSECONDS.toNanos(lookMicros) * CORE_SHARE_ONE_IN, () -> replica.ask(look, reply)));
     }
 
+    /** For a look that has turned out to take longer. */
+    void charge(int moreMicros) {
+        allowance.spend(
+                MICROSECONDS.toNanos(moreMicros) * CORE_SHARE_ONE_IN,
+                replica.node().clock().nanoTime());
+    }
+
     /** How long the role may wait before it polls again. */
     public long idleNanos(long otherwiseNanos) {
         return waiting.isEmpty() ? otherwiseNanos : Math.min(otherwiseNanos, BURST_NANOS / 2);

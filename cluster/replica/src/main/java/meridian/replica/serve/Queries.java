@@ -2,11 +2,13 @@ package meridian.replica.serve;
 
 import java.util.Set;
 import meridian.core.Core;
-import meridian.core.view.AccountView;
 import meridian.core.view.SessionView;
 import meridian.delivery.Question;
 import meridian.delivery.topics.Query;
+import meridian.delivery.topics.WholeQuery;
 import meridian.protocol.sbe.AccountQueryDecoder;
+import meridian.protocol.sbe.OrderQueryDecoder;
+import meridian.protocol.sbe.OrdersQueryDecoder;
 import meridian.protocol.sbe.QueryAnsweredEncoder;
 import meridian.protocol.sbe.QueryRefusedEncoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
@@ -25,9 +27,11 @@ public final class Queries {
             Set.of(SessionQueryDecoder.TEMPLATE_ID, TransferQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID);
 
     private static final int ACCOUNT_MICROS = 2;
+    private static final int FEW_ORDERS_MICROS = 10;
     private static final int LISTING_MICROS = 100;
+    private static final int VISITS_PER_MICRO = 5;
 
-    private record Found(SessionView session, Packets answer) {}
+    private record Found(SessionView session, Packets answer, long visits) {}
 
     private final FrontEnds frontEnds;
     private final PacedLooks accounts;
@@ -47,10 +51,19 @@ public final class Queries {
     }
 
     public void onQuestion(Question question) {
-        Query query = Query.decode(question.body());
-        boolean ofAccount = query.templateId() == AccountQueryDecoder.TEMPLATE_ID;
+        WholeQuery whole = question.topic() == WholeQuery.TOPIC
+                ? WholeQuery.decode(question.body())
+                : new WholeQuery(Query.decode(question.body()), new UnsafeBuffer());
+        Query query = whole.query();
+        boolean ofAccount = query.templateId() == AccountQueryDecoder.TEMPLATE_ID
+                || query.templateId() == OrderQueryDecoder.TEMPLATE_ID;
+        boolean ofOrders = query.templateId() == OrdersQueryDecoder.TEMPLATE_ID;
+        int micros = ofAccount ? ACCOUNT_MICROS : ofOrders ? FEW_ORDERS_MICROS : LISTING_MICROS;
         PacedLooks looks = query.ofOperator() ? operators : ofAccount ? accounts : listings;
-        looks.add(question, ofAccount ? ACCOUNT_MICROS : LISTING_MICROS, core -> look(core, query), found -> {
+        looks.add(question, micros, core -> look(core, whole), found -> {
+            if (!ofAccount) {
+                looks.charge((int) (found.visits() / VISITS_PER_MICRO));
+            }
             SessionView session = found.session();
             Result password = frontEnds.compare(question, query.claim(), session, () -> onQuestion(question));
             if (password == Result.LATER) {
@@ -62,11 +75,13 @@ public final class Queries {
         });
     }
 
-    private static Found look(Core core, Query query) {
+    private static Found look(Core core, WholeQuery whole) {
+        Query query = whole.query();
+        long visitsBefore = core.visits();
         SessionView session = core.session(query.claim().sessionId());
         Packets answer = new Packets(256);
         RefusalReason refusal =
-                session == null ? RefusalReason.NotPermitted : report(core, session, query, new Reports(core, answer));
+                session == null ? RefusalReason.NotPermitted : report(core, session, whole, new Reports(core, answer));
         if (refusal == null) {
             answer.add(new QueryAnsweredEncoder())
                     .sequence(core.sequence())
@@ -79,28 +94,15 @@ public final class Queries {
                     .queryId(query.queryId())
                     .reason(refusal);
         }
-        return new Found(session, answer);
-    }
-
-    private static boolean clears(Core core, SessionView session, AccountView account) {
-        return account != null && core.firmOf(session.id()).id() == account.clearingSessionId();
+        return new Found(session, answer, core.visits() - visitsBefore);
     }
 
     /** Returns why not, or null. */
-    private static RefusalReason report(Core core, SessionView session, Query query, Reports reports) {
+    private static RefusalReason report(Core core, SessionView session, WholeQuery whole, Reports reports) {
+        Query query = whole.query();
         boolean operator = session.kind() == SessionKind.Operator;
-        if (query.templateId() == AccountQueryDecoder.TEMPLATE_ID) {
-            int accountId = query.subjectId() == 0 ? session.accountId() : (int) query.subjectId();
-            boolean mayKnow = operator || accountId == session.accountId();
-            AccountView account = mayKnow || session.kind() == SessionKind.Clearing ? core.account(accountId) : null;
-            // Permission comes first, or the refusal would tell which accounts exist.
-            if (!mayKnow && !clears(core, session, account)) {
-                return RefusalReason.NotPermitted;
-            }
-            if (account == null) {
-                return RefusalReason.UnknownAccount;
-            }
-            reports.account(account);
+        if (AccountQueries.TEMPLATES.contains(query.templateId())) {
+            return new AccountQueries(core, session, reports).answer(whole);
         } else if (query.templateId() == ReferenceQueryDecoder.TEMPLATE_ID) {
             reports.referenceData();
         } else if (!OPERATORS_QUERIES.contains(query.templateId())) {

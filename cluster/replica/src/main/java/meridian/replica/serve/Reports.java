@@ -9,6 +9,7 @@ import meridian.core.view.FeedView;
 import meridian.core.view.InstrumentView;
 import meridian.core.view.Listing;
 import meridian.core.view.NodeView;
+import meridian.core.view.OwnOrderView;
 import meridian.core.view.PositionView;
 import meridian.core.view.SessionView;
 import meridian.protocol.sbe.AccountReportEncoder;
@@ -17,6 +18,7 @@ import meridian.protocol.sbe.BalanceReportEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.NodeReportEncoder;
+import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.TransferReportEncoder;
@@ -79,7 +81,40 @@ record Reports(Core core, Packets answer) {
         answer.add(new SessionReportEncoder())
                 .sessionId(session.id())
                 .kind(session.kind())
-                .loggedIn(session.loggedIn() ? Flag.Yes : Flag.No);
+                .loggedIn(flag(session.loggedIn()))
+                .accountId(session.accountId())
+                .disabled(flag(session.disabled()))
+                .readOnly(flag(session.readOnly()))
+                .keyNonce(session.keyNonce())
+                .cancelOnDisconnect(flag(session.cancelOnDisconnect()))
+                .ordersPerSecond(session.ordersPerSecond())
+                .burst(session.burst())
+                .firmBps((short) session.firmBps());
+    }
+
+    void order(OwnOrderView order) {
+        answer.add(new OrderReportEncoder())
+                .orderId(order.orderId())
+                .sessionId(order.sessionId())
+                .orderRef(order.orderRef())
+                .instrumentId((short) order.instrumentId())
+                .side(order.side())
+                .status(order.status())
+                .orderType(order.type())
+                .timeInForce(order.timeInForce())
+                .reduceOnly(flag(order.reduceOnly()))
+                .price(order.price())
+                .quantity(order.quantity())
+                .openQuantity(order.openQuantity())
+                .filledQuantity(order.filledQuantity())
+                .filledValue(order.filledValue())
+                .displayQuantity(order.displayQuantity())
+                .triggerKind(order.conditions().triggerKind())
+                .triggerSource(order.conditions().triggerSource())
+                .triggerPrice(order.conditions().triggerPrice())
+                .pairedWith(order.conditions().pairedWith())
+                .expiresAt(order.conditions().expiresAt())
+                .tag(order.tag());
     }
 
     void transfer(long reference) {

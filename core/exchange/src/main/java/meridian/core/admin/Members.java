@@ -12,6 +12,7 @@ import meridian.core.state.Sessions;
 import meridian.core.state.State;
 import meridian.core.state.StreamEnds;
 import meridian.core.state.Timelines;
+import meridian.core.state.Version;
 import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.MassCancels;
 import meridian.core.wire.Input;
@@ -38,6 +39,7 @@ public final class Members {
     private static final int MAX_ICEBERGS = 20_000;
     private static final int MAX_FIRM_BPS = 9_000;
 
+    private final Version version;
     private final Accounts accounts;
     private final Sessions sessions;
     private final Logins logins;
@@ -54,6 +56,7 @@ public final class Members {
     private final byte[] credential = new byte[Credential.LENGTH];
 
     public Members(State state, ClearingFirms firms, MassCancels cancels, AccountUpdates updates, Responses responses) {
+        this.version = state.version;
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
@@ -94,7 +97,13 @@ public final class Members {
 
     public RejectReason onOpenSession(OpenSessionDecoder request) {
         int sessionId = request.sessionId();
+        boolean hasTermsOfAKey = request.readOnly() != Flag.No || request.keyNonce() != 0;
+        if (hasTermsOfAKey && version.finalised() < 4) {
+            return RejectReason.FeatureNotActive;
+        }
         boolean valid = within(sessionId, 1, Sessions.MAX_ID)
+                && Input.isValid(request.readOnly(), Flag.SBE_UNKNOWN)
+                && (!hasTermsOfAKey || request.kind() == SessionKind.Trader)
                 && Input.isValid(request.kind(), SessionKind.SBE_UNKNOWN)
                 && Input.isValid(request.cancelOnDisconnect(), Flag.SBE_UNKNOWN)
                 && within(request.ordersPerSecond(), 0, Sessions.MAX_ORDERS_PER_SECOND)
@@ -134,8 +143,10 @@ public final class Members {
                 request.burst());
         session.setFirmBps(request.firmBps());
         session.setOrdersOnly(ordersOnly);
+        session.setReadOnly(request.readOnly() == Flag.Yes);
         request.getCredential(credential, 0, credential.length);
         logins.setCredential(sessionId, credential);
+        logins.setKeyNonce(sessionId, request.keyNonce());
         logins.setFirstSent(sessionId, timelines.current() == 0 ? 0 : StreamHistory.NOTHING_SENT);
         if (trader) {
             logins.addToAccount(account.firstSession(), sessionId);

@@ -22,6 +22,9 @@ public final class Footprint extends DenseTable {
     /** Its balance in the margin asset, and the least that its indexes take. */
     private static final long ACCOUNT_BYTES = 256;
 
+    /** Its row, and its places in the index, the queue and the list of free rows. */
+    private static final long TAG_BYTES = 160;
+
     private static final long ACCOUNT_ID_BYTES = 168;
     private static final long SESSION_ID_BYTES = 256;
 
@@ -38,6 +41,7 @@ public final class Footprint extends DenseTable {
 
     private static final Column MOST_ORDERS = LAYOUT.unsigned("mostOrders", Integer.SIZE);
     private static final Column MOST_HOLDINGS = LAYOUT.unsigned("mostHoldings", Integer.SIZE);
+    private static final Column MOST_TAGS = LAYOUT.unsigned("mostTags", Integer.SIZE);
     private static final Column ASSETS = LAYOUT.unsigned("assets", Short.SIZE);
     private static final Column PERPETUALS = LAYOUT.unsigned("perpetuals", Short.SIZE);
 
@@ -99,6 +103,18 @@ public final class Footprint extends DenseTable {
         return state.positions.count() + state.balances.inOtherAssets();
     }
 
+    /** Tags outlive their orders, so they get only a quarter of the room. As that fills, whoever has most is refused first. */
+    public boolean fitsTag(int ofAccount) {
+        long places = room() / (4 * TAG_BYTES);
+        int tags = state.tags.count();
+        return ofAccount < 3 * (places - tags)
+                && (tags < get(ROW, MOST_TAGS) || bytes() + TAG_BYTES <= room() * 14 / 16);
+    }
+
+    public void countTags() {
+        raise(MOST_TAGS, state.tags.count());
+    }
+
     public boolean fitsTransfer(int spellings) {
         return bytes() + TRANSFER_BYTES * (1 + spellings) <= room();
     }
@@ -152,6 +168,7 @@ public final class Footprint extends DenseTable {
         return ORDER_BYTES * get(ROW, MOST_ORDERS)
                 + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
                 + TRANSFER_BYTES * ((long) state.transfers.highestRow() + state.similarTransfers.highestRow())
+                + TAG_BYTES * get(ROW, MOST_TAGS)
                 + ACCOUNT_BYTES * accounts
                 + SLAB_BYTES * slabs
                 + ACCOUNT_ID_BYTES * state.accounts.highestRow()

@@ -262,6 +262,11 @@ public final class Instrument extends Cursor {
         return Arithmetic.floor(amount, get(DIVISOR), quantity * get(MULTIPLIER));
     }
 
+    /** The quantity that is worth this amount at a price, rounded down. */
+    public long quantityFor(long amount, long price) {
+        return Arithmetic.floor(amount, get(DIVISOR), price * get(MULTIPLIER));
+    }
+
     /** The funding that a position owes once the funding index has risen by this much. */
     long fundingOwed(long size, long rise) {
         return multiplier != 0

@@ -25,6 +25,7 @@ public final class Logins extends DenseTable {
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
     private static final Column FIRST_SENT = LAYOUT.number("firstSentInTimeline");
     private static final Column FIRST_IN_DOUBT = LAYOUT.number("firstInDoubt");
+    private static final Column KEY_NONCE = LAYOUT.number("keyNonce");
 
     /** No part of the state: it tells those who read this copy when to look at a credential again. */
     private long credentialsSet;
@@ -69,6 +70,15 @@ public final class Logins extends DenseTable {
 
     public byte[] credential(int session) {
         return getBytes(session, CREDENTIAL);
+    }
+
+    /** Is 0 unless the session is an API key. */
+    public long keyNonce(int session) {
+        return get(session, KEY_NONCE);
+    }
+
+    public void setKeyNonce(int session, long nonce) {
+        set(session, KEY_NONCE, nonce);
     }
 
     public void logIn(int session, int gatewayId, int gatewayIncarnation) {

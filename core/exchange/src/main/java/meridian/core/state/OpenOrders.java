@@ -3,6 +3,7 @@ package meridian.core.state;
 import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
+import java.util.function.IntPredicate;
 import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 
@@ -13,6 +14,9 @@ import meridian.core.store.Store;
  * has no such rings while its orders are {@link FewOrders few}. It then keeps them until it has no order at all.
  */
 public final class OpenOrders {
+    /** How many orders {@link #visit} passes over to find the place of one that has gone. */
+    public static final int LONGEST_SEARCH = 2_000;
+
     final OrderIndex index;
 
     private final Orders orders;
@@ -80,7 +84,7 @@ public final class OpenOrders {
     }
 
     /** Moves the cursor to the order, if it is open. */
-    boolean find(Account account, int session, long orderRef, Order order) {
+    public boolean find(Account account, int session, long orderRef, Order order) {
         long key = OrderIndex.orderKey(session, orderRef);
         for (int others = 0, row; (row = index.find(account, key, others)) != NONE; others++) {
             if (order.pickUp(row).orderRef() == orderRef && order.session() == session) {
@@ -107,6 +111,26 @@ public final class OpenOrders {
             selection.offer(rows.values[next]);
         }
         return selected;
+    }
+
+    /**
+     * Gives the visitor a session's orders on one book that are newer than one, oldest first, until it returns false.
+     *
+     * @param afterId 0 for all
+     * @param afterRow that order's, or {@code NONE} if it has gone
+     * @return false if its place was too far to find
+     */
+    public boolean visit(
+            Account account, int session, int instrument, long afterId, int afterRow, IntPredicate visitor) {
+        if (account.hasRings()) {
+            return bySession.visit(account, session, instrument, afterId, afterRow, visitor);
+        }
+        Numbers rows = few.oldestFirst(account, session, instrument, Long.MAX_VALUE);
+        boolean wanted = true;
+        for (int next = 0; next < rows.size && wanted; next++) {
+            wanted = orders.key(rows.values[next]) <= afterId || visitor.test(rows.values[next]);
+        }
+        return true;
     }
 
     /** The lowest ID above this one of a book on which the session may have orders, or 0 if there is surely none. A round begins with 0. */

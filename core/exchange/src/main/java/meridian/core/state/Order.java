@@ -65,6 +65,7 @@ public final class Order extends Cursor {
     static final Links OF_SESSION = Links.inWord(12, "session");
     static final Links ICEBERGS = Links.inWord(13, "iceberg");
     static final Links REDUCING = Links.inWord(14, "reduceOnly");
+    static final Column TAG = LAYOUT.inWord(15).derived("tag", Layout.ROW_BITS);
 
     private static final TimeInForce[] TIMES_IN_FORCE = IntStream.range(0, 1 << Layout.ENUM_BITS)
             .mapToObj(value -> TimeInForce.get((short) value))
@@ -95,6 +96,7 @@ public final class Order extends Cursor {
     private int selfTradeRule;
     private int level;
     private int attributes;
+    private int tag;
 
     public Order(Orders table) {
         super(table, WIDTH);
@@ -124,7 +126,7 @@ public final class Order extends Cursor {
         } else {
             check(LINE);
             display = filled = filledValue = 0;
-            attributes = 0;
+            attributes = tag = 0;
         }
         return this;
     }
@@ -136,6 +138,7 @@ public final class Order extends Cursor {
         filled = get(FILLED);
         filledValue = get(FILLED_VALUE);
         attributes = getInt(ATTRIBUTES);
+        tag = getInt(TAG);
     }
 
     /** For an order that may be changed or removed. */
@@ -153,7 +156,7 @@ public final class Order extends Cursor {
         this.price = price;
         hasRow = false;
         savedWeight = orderRef = open = shown = display = filled = filledValue = reservedMark = joined = 0;
-        session = reduceOnly = timeInForce = selfTradeRule = level = attributes = 0;
+        session = reduceOnly = timeInForce = selfTradeRule = level = attributes = tag = 0;
     }
 
     /** Follows {@link #create}, once. */
@@ -221,7 +224,7 @@ public final class Order extends Cursor {
                         | SELF_TRADE_RULE.place(selfTradeRule));
         setWord(RESERVED_MARK.word(), RESERVED_MARK.place(reservedMark) | LOW_LEVEL.place(level & LOW_LEVEL.ones()));
         setWord(JOINED.word(), JOINED.place(joined) | HIGH_LEVEL.place(level >>> LOW_LEVEL_BITS));
-        if ((display | filled) != 0) {
+        if ((display | filled | tag) != 0) {
             saveSecondLine();
         }
         long weight = weight();
@@ -235,6 +238,7 @@ public final class Order extends Cursor {
         setWord(DISPLAY.word(), DISPLAY.pack(display));
         setWord(FILLED.word(), FILLED.pack(filled));
         setWord(FILLED_VALUE.word(), filledValue);
+        set(TAG, tag);
     }
 
     /** Column by column, since a loop takes several times as long. A snapshot would notice one left out. */
@@ -313,6 +317,15 @@ public final class Order extends Cursor {
     /** Whether the venue made it, to close a position. */
     public boolean isImposed() {
         return session == 0;
+    }
+
+    /** Its row in {@link Tags}, or {@code NONE}. */
+    public int tag() {
+        return tag;
+    }
+
+    void setTag(int row) {
+        tag = row;
     }
 
     public long display() {

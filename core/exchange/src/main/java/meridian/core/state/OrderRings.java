@@ -2,6 +2,8 @@ package meridian.core.state;
 
 import static meridian.core.store.Table.NONE;
 
+import java.util.function.IntPredicate;
+
 /**
  * Threads some of an account's orders on one instrument into a ring, so that cancelling them all visits no other. The
  * account's {@link OrderIndex} leads to the newest of each ring, and the next after that is the oldest. The oldest has no
@@ -58,6 +60,25 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
             fromTheEnd = orders.touchLink(fromTheEnd, links.previous());
         }
         return count;
+    }
+
+    /** See {@link OpenOrders#visit}. It searches from the newest, since those come and go most. */
+    boolean visit(Account account, int session, int instrument, long afterId, int afterRow, IntPredicate visitor) {
+        int newest = newest(account, session, instrument);
+        int row = afterRow;
+        if (afterRow == NONE && afterId != 0) {
+            row = newest;
+            for (int steps = 0; row != NONE && orders.key(orders.check(row)) > afterId; steps++) {
+                if (steps == OpenOrders.LONGEST_SEARCH) {
+                    return false;
+                }
+                row = (int) orders.get(row, links.previous());
+            }
+        }
+        for (boolean wanted = true; wanted && row != newest; wanted = visitor.test(row)) {
+            row = next(orders.check(row == NONE ? newest : row));
+        }
+        return true;
     }
 
     private int newest(Account account, int session, int instrument) {

@@ -17,6 +17,7 @@ public final class Session extends Cursor {
     private static final Column LOCKED = LAYOUT.unsigned("locked", Layout.FLAG_BITS);
     private static final Column ORDERS_ONLY = LAYOUT.unsigned("ordersOnly", Layout.FLAG_BITS);
     private static final Column OUTDATED = LAYOUT.unsigned("outdated", Layout.FLAG_BITS);
+    private static final Column READ_ONLY = LAYOUT.unsigned("readOnly", Layout.FLAG_BITS);
     private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
     private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
     private static final Column FIRM_BPS = LAYOUT.unsigned("firmBps", Short.SIZE);
@@ -62,8 +63,17 @@ public final class Session extends Cursor {
         return SessionKind.get((short) get(KIND));
     }
 
-    public boolean isTrader() {
-        return get(KIND) == TRADER;
+    public boolean mayTrade() {
+        return get(KIND) == TRADER && !isReadOnly();
+    }
+
+    /** Whether it may only listen and make queries. */
+    public boolean isReadOnly() {
+        return is(READ_ONLY);
+    }
+
+    public void setReadOnly(boolean readOnly) {
+        set(READ_ONLY, readOnly);
     }
 
     public int account() {

@@ -42,6 +42,7 @@ public final class State {
     final OrderAttributes orderAttributes = new OrderAttributes();
     // Each OrderAttribute comes here, before the orders.
     public final Orders orders = store.add(new Orders(this));
+    public final Tags tags = store.add(new Tags(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
     public final RollCallQueue rollCallQueue = store.add(new RollCallQueue(store));
     public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));

@@ -2,6 +2,7 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
+import meridian.core.store.Table;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -103,6 +104,9 @@ public final class Ticket {
 
     /** Removes an order that has nothing open, and its position if that leaves it flat. */
     public void finish() {
+        if (order.tag() != Table.NONE) {
+            state.tags.end(order);
+        }
         if (order.hasAttributes()) {
             state.orderAttributes.onFinished(order);
         }

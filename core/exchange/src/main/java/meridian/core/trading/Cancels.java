@@ -11,7 +11,9 @@ import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Selection;
 import meridian.core.state.State;
+import meridian.core.state.Tags;
 import meridian.core.state.Ticket;
+import meridian.core.store.Table;
 import meridian.core.wire.CancelRequest;
 import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
@@ -25,6 +27,7 @@ public final class Cancels {
 
     private final OpenOrders openOrders;
     private final Books books;
+    private final Tags tags;
     private final Risk risk;
     private final Output output;
     private final Ticket selected;
@@ -33,6 +36,7 @@ public final class Cancels {
     Cancels(State state, Risk risk, Output output) {
         this.openOrders = state.openOrders;
         this.books = state.books;
+        this.tags = state.tags;
         this.risk = risk;
         this.output = output;
         this.selected = new Ticket(state);
@@ -41,9 +45,11 @@ public final class Cancels {
 
     /** The ticket holds only the sender's session and account so far. */
     public RejectReason onCancel(Ticket ticket, long clientOrderId, CancelRequest request) {
-        if (!ticket.pickUpOwn(request.orderRef())) {
-            return RejectReason.UnknownOrder;
-        }
+        return ticket.pickUpOwn(request.orderRef()) ? onRequest(ticket, clientOrderId) : RejectReason.UnknownOrder;
+    }
+
+    /** For an order that has been picked up. */
+    RejectReason onRequest(Ticket ticket, long clientOrderId) {
         if (!ticket.instrument().isOpen() && ticket.instrument().status() == InstrumentStatus.Halted) {
             return RejectReason.InstrumentNotOpen;
         }
@@ -89,6 +95,9 @@ public final class Cancels {
 
     void cancel(Ticket ticket, long clientOrderId, CancelReason reason) {
         output.responses().cancelled(ticket, clientOrderId, reason);
+        if (ticket.order.tag() != Table.NONE) {
+            tags.onCancel(ticket.order);
+        }
         if (ticket.order.isResting()) {
             withdraw(ticket, ticket.order.shown());
         }

@@ -16,6 +16,9 @@ final class FillOrKill {
     private int meetings;
     private int mostMeetings;
 
+    /** Null unless the walk is for a buy by amount. */
+    private Budget budget;
+
     FillOrKill(State state) {
         this.books = state.books;
         this.resting = new Order(state.orders);
@@ -34,6 +37,14 @@ final class FillOrKill {
             first = books.firstBehindLevelOf(resting);
         }
         return missing <= 0;
+    }
+
+    /** Returns the quantity that the budget pays for, which is at most the one given. */
+    long spend(Budget amount, BookSide side, int account, long quantity, SelfTradeRule rule, int most) {
+        budget = amount;
+        wouldFill(side, account, side.bandEdge(), quantity, rule, most);
+        budget = null;
+        return quantity - missing;
     }
 
     /** Of the last walk. */
@@ -65,7 +76,10 @@ final class FillOrKill {
     }
 
     private boolean meet(long quantity) {
-        missing -= quantity;
+        if (budget != null && budget.affords(resting.price()) == 0) {
+            return false;
+        }
+        missing -= budget == null ? quantity : budget.buy(resting.price(), Math.min(missing, quantity));
         return ++meetings < mostMeetings && missing > 0;
     }
 }

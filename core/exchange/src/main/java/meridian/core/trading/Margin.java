@@ -119,6 +119,14 @@ public final class Margin {
         return amount <= unheld && (asset != Assets.MARGIN_ASSET || covers(account, unheld - amount));
     }
 
+    /** Equity less initial margin, exactly. It visits the positions at most once for each move of a mark. */
+    long aboveInitial(Account account) {
+        if (!renewals.isExact(account)) {
+            renew(account);
+        }
+        return surplus(account, cash(account.id()));
+    }
+
     void addOpen(Ticket ticket, long change) {
         Position position = ticket.position;
         long exposureBefore = position.exposure();

@@ -8,9 +8,11 @@ import meridian.core.state.CancelJobs;
 import meridian.core.state.Instrument;
 import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.wire.Input;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.DiskLevel;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -48,6 +50,9 @@ public final class MassCancels {
     /** @param ifNothing the reason to reject a request that finds nothing to cancel, or null to answer it */
     public RejectReason onMassCancel(
             Session sender, long clientOrderId, MassCancelDecoder request, RejectReason ifNothing) {
+        if (!Input.isValid(request.wholeAccount(), Flag.SBE_UNKNOWN)) {
+            return RejectReason.InvalidField;
+        }
         if (request.instrumentId() != ALL_INSTRUMENTS) {
             Instrument instrument = state.instruments.find(request.instrumentId());
             if (instrument == null) {
@@ -57,10 +62,11 @@ public final class MassCancels {
                 return RejectReason.InstrumentNotOpen;
             }
         }
-        if (mustWait(sender.id(), request.instrumentId())) {
+        int sessionId = request.wholeAccount() == Flag.Yes ? ALL_SESSIONS : sender.id();
+        if (mustWait(sender.account(), sessionId, request.instrumentId())) {
             return RejectReason.CancelUnfinished;
         }
-        boolean finished = begin(sender.account(), sender.id(), request.instrumentId(), CancelReason.MassCancel);
+        boolean finished = begin(sender.account(), sessionId, request.instrumentId(), CancelReason.MassCancel);
         if (cancelled == 0 && ifNothing != null) {
             return ifNothing;
         }
@@ -143,10 +149,11 @@ public final class MassCancels {
     }
 
     /** Or a burst of requests would do at once what the ticks spread out. A trader can still widen a job to all books. */
-    private boolean mustWait(int sessionId, int instrument) {
+    private boolean mustWait(int accountId, int sessionId, int instrument) {
         CancelJobs jobs = state.cancelJobs;
         for (int job = jobs.oldest(); job != NONE; job = jobs.next(job)) {
-            if (jobs.session(job) == sessionId
+            if (jobs.account(job) == accountId
+                    && jobs.session(job) == sessionId
                     && (instrument != ALL_INSTRUMENTS || jobs.instrument(job) == instrument)) {
                 return true;
             }

@@ -11,6 +11,7 @@ import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
 import meridian.core.wire.OrderRequest;
 import meridian.core.wire.ReplaceRequest;
@@ -40,6 +41,7 @@ public final class OrderEntry {
     private final FillOrKill fillOrKill;
     private final Cancels cancels;
     private final Responses responses;
+    private final Breach breach;
 
     OrderEntry(State state, Risk risk, Matching matching, Cancels cancels, Responses responses) {
         this.venue = state.venue;
@@ -52,18 +54,28 @@ public final class OrderEntry {
         this.fillOrKill = new FillOrKill(state);
         this.cancels = cancels;
         this.responses = responses;
+        this.breach = responses.breach;
     }
 
     /** As for a replace, the ticket holds only the sender's session and account so far. */
     public RejectReason onNewOrder(Ticket ticket, long clientOrderId, OrderRequest request) {
         if (isLate(ticket, request.deadline())) {
-            return RejectReason.DeadlinePassed;
+            return tooLate(request.deadline());
         }
         Instrument instrument = instruments.find(request.instrumentId());
         RejectReason refusal = checkFields(instrument, request);
-        if (refusal != null) {
-            return refusal;
+        if (refusal == null) {
+            refusal = open(ticket, clientOrderId, instrument, request);
         }
+        if (refusal == null) {
+            responses.accepted(ticket);
+            matching.match(ticket);
+        }
+        return refusal;
+    }
+
+    /** Makes the remaining checks of an order whose fields are valid, and then the order, which has yet to be accepted and matched. */
+    RejectReason open(Ticket ticket, long clientOrderId, Instrument instrument, OrderRequest request) {
         BookSide side = instrument.side(request.side());
         ticket.prepare(side);
         long quantity = request.quantity();
@@ -71,7 +83,7 @@ public final class OrderEntry {
         boolean reduceOnly = request.reduceOnly() == Flag.Yes;
         TimeInForce timeInForce = request.timeInForce();
         boolean mayRest = Matching.mayRest(timeInForce);
-        refusal = checkOrder(ticket, price, request, reduceOnly, mayRest);
+        RejectReason refusal = checkOrder(ticket, price, request, reduceOnly, mayRest);
         if (refusal != null) {
             return refusal;
         }
@@ -92,25 +104,27 @@ public final class OrderEntry {
         ticket.order.setOrigin(ticket.session.id(), clientOrderId, timeInForce, request.selfTradeRule());
         ticket.order.setConditions(reduceOnly, request.displayQuantity());
         risk.reserve(ticket, quantity, reservedMark, hold);
-        responses.accepted(ticket);
-        matching.match(ticket);
         return null;
     }
 
     public RejectReason onReplace(Ticket ticket, long clientOrderId, ReplaceRequest request) {
         if (isLate(ticket, request.deadline())) {
-            return RejectReason.DeadlinePassed;
+            return tooLate(request.deadline());
         }
-        if (!ticket.pickUpOwn(request.orderRef())) {
-            return RejectReason.UnknownOrder;
-        }
+        return ticket.pickUpOwn(request.orderRef())
+                ? replace(ticket, clientOrderId, request.price(), request.quantity())
+                : RejectReason.UnknownOrder;
+    }
+
+    /** For an order that has been picked up. */
+    RejectReason replace(Ticket ticket, long clientOrderId, long price, long total) {
         Order order = ticket.order;
-        long price = request.price();
-        RejectReason refusal = checkReplacement(ticket.side(), order, price, request.quantity());
+
+        RejectReason refusal = checkReplacement(ticket.side(), order, price, total);
         if (refusal != null) {
             return refusal;
         }
-        long open = request.quantity() - order.filled();
+        long open = total - order.filled();
         if (open <= 0) {
             cancels.cancel(ticket, clientOrderId, CancelReason.Requested);
         } else if (price == order.price() && open < order.open()) {
@@ -159,7 +173,11 @@ public final class OrderEntry {
         return null;
     }
 
-    private boolean isLate(Ticket ticket, long deadlineNanos) {
+    RejectReason tooLate(long deadlineNanos) {
+        return breach.of(RejectReason.DeadlinePassed, deadlineNanos, venue.nowNanos());
+    }
+
+    boolean isLate(Ticket ticket, long deadlineNanos) {
         return deadlineNanos != 0 && (venue.nowNanos() > deadlineNanos || ticket.session.isOutdated());
     }
 
@@ -177,7 +195,7 @@ public final class OrderEntry {
         return side.crosses(limit) ? side.opposite().bestPrice() : side.instrument.referencePrice();
     }
 
-    private static RejectReason checkFields(Instrument instrument, OrderRequest request) {
+    static RejectReason checkFields(Instrument instrument, OrderRequest request) {
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
         }
@@ -221,11 +239,13 @@ public final class OrderEntry {
         if (refusal == null && mayRest) {
             refusal = checkRoom(account, instrument, reduceOnly);
         }
-        if (refusal == null && footprint.mayGrow()) {
-            boolean newHolding = instrument.isPerpetual() ? !ticket.position.exists() : mayBringBalance(side);
-            refusal = footprint.fitsOrder(isLarge(account), mayRest, newHolding) ? null : RejectReason.VenueFull;
-        }
-        return refusal;
+        return refusal == null && footprint.mayGrow() ? checkMemory(ticket, mayRest) : refusal;
+    }
+
+    RejectReason checkMemory(Ticket ticket, boolean mayRest) {
+        boolean newHolding =
+                ticket.instrument().isPerpetual() ? !ticket.position.exists() : mayBringBalance(ticket.side());
+        return footprint.fitsOrder(isLarge(ticket.account), mayRest, newHolding) ? null : RejectReason.VenueFull;
     }
 
     private RejectReason checkFillOrKill(Ticket ticket, long price, OrderRequest request) {
@@ -240,17 +260,21 @@ public final class OrderEntry {
     }
 
     private RejectReason checkRoom(Account account, Instrument instrument, boolean reduceOnly) {
-        if (account.openOrders() >= account.maxOpenOrders()
-                || !risk.mayRestAnother(account)
-                || reduceOnly && openOrders.selectReduceOnly(account, instrument.id(), null) >= MAX_REDUCE_ONLY) {
-            return RejectReason.TooManyOpenOrders;
+        if (account.openOrders() >= account.maxOpenOrders()) {
+            return breach.of(RejectReason.TooManyOpenOrders, account.maxOpenOrders(), account.openOrders() + 1L);
+        }
+        if (!risk.mayRestAnother(account)) {
+            return breach.of(RejectReason.TooManyOpenOrders, MassCancels.ORDERS_PER_RECORD, account.openOrders() + 1L);
+        }
+        if (reduceOnly && openOrders.selectReduceOnly(account, instrument.id(), null) >= MAX_REDUCE_ONLY) {
+            return breach.of(RejectReason.TooManyOpenOrders, MAX_REDUCE_ONLY, MAX_REDUCE_ONLY + 1);
         }
         int places = isLarge(account) ? venue.capacity() * 3 / 4 : venue.capacity();
         return openOrders.count() < places ? null : RejectReason.VenueFull;
     }
 
     /** Whether the account has that balance already is not asked, since that would cost a cache miss. */
-    private static boolean mayBringBalance(BookSide side) {
+    static boolean mayBringBalance(BookSide side) {
         return side.opposite().heldAsset() != Assets.MARGIN_ASSET;
     }
 
@@ -271,33 +295,38 @@ public final class OrderEntry {
     }
 
     /** Whatever rests must be worth meeting, or dust could use up other orders' meetings for nothing. */
-    private static RejectReason checkSlice(Instrument instrument, long price, long display) {
+    private RejectReason checkSlice(Instrument instrument, long price, long display) {
         return display != 0 && instrument.down(price, display) < instrument.minNotional()
-                ? RejectReason.NotionalTooSmall
+                ? breach.of(RejectReason.NotionalTooSmall, instrument.minNotional(), instrument.down(price, display))
                 : null;
     }
 
-    private static RejectReason checkTerms(
+    private RejectReason checkTerms(
             BookSide side, long price, long priceForMinimum, long quantity, boolean reduceOnly, boolean mayRest) {
         Instrument instrument = side.instrument;
         if (price <= 0 || price > instrument.maxPrice() || price % instrument.tickSize() != 0) {
-            return RejectReason.InvalidPrice;
+            return breach.offTheScale(RejectReason.InvalidPrice, instrument.tickSize(), instrument.maxPrice(), price);
         }
         if (quantity <= 0 || quantity > instrument.maxQuantity() || quantity % instrument.lotSize() != 0) {
-            return RejectReason.InvalidQuantity;
+            return breach.offTheScale(
+                    RejectReason.InvalidQuantity, instrument.lotSize(), instrument.maxQuantity(), quantity);
         }
         long notional = instrument.down(price, quantity);
         long worth = priceForMinimum == price ? notional : instrument.down(priceForMinimum, quantity);
         if (worth < instrument.minNotional() && (mayRest || !reduceOnly)) {
-            return RejectReason.NotionalTooSmall;
+            return breach.of(RejectReason.NotionalTooSmall, instrument.minNotional(), worth);
         }
         if (notional > instrument.maxNotional() && !reduceOnly) {
-            return RejectReason.NotionalTooLarge;
+            return breach.of(RejectReason.NotionalTooLarge, instrument.maxNotional(), notional);
         }
-        return side.reaches(side.bandEdge(), price) ? null : RejectReason.OutsidePriceBand;
+        return side.reaches(side.bandEdge(), price)
+                ? null
+                : breach.of(RejectReason.OutsidePriceBand, side.bandEdge(), price);
     }
 
-    private static RejectReason checkPostOnly(BookSide side, long price, TimeInForce timeInForce) {
-        return side.crosses(price) && timeInForce == TimeInForce.PostOnly ? RejectReason.WouldTake : null;
+    private RejectReason checkPostOnly(BookSide side, long price, TimeInForce timeInForce) {
+        return side.crosses(price) && timeInForce == TimeInForce.PostOnly
+                ? breach.of(RejectReason.WouldTake, side.opposite().bestPrice(), price)
+                : null;
     }
 }

@@ -13,6 +13,7 @@ import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.core.wire.Breach;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
 
@@ -25,8 +26,10 @@ final class Risk {
     private final Storage storage;
     private final Margin margin;
     private final RiskWatch riskWatch;
+    private final Breach breach;
 
-    Risk(State state, Margin margin) {
+    Risk(State state, Margin margin, Breach breach) {
+        this.breach = breach;
         this.venue = state.venue;
         this.storage = state.storage;
         this.margin = margin;
@@ -50,7 +53,10 @@ final class Risk {
             return checkFunds(ticket, hold + (1 - side.sells()) * side.instrument.slack());
         }
         if (reduceOnly && quantity + (mayRest ? position.open(side) : 0) > position.opposite(side)) {
-            return RejectReason.WouldNotReduce;
+            return breach.of(
+                    RejectReason.WouldNotReduce,
+                    position.opposite(side) - (mayRest ? position.open(side) : 0),
+                    quantity);
         }
         return isClosing(position, side, quantity)
                 ? checkClosing(ticket, quantity, hold, mayRest)
@@ -127,9 +133,12 @@ final class Risk {
         if (asset == Assets.MARGIN_ASSET && margin.isUnpriced(ticket.account.id())) {
             return RejectReason.StaleIndex;
         }
-        return margin.hasFree(ticket.account, asset, ticket.held.unheld(), needed)
-                ? null
-                : RejectReason.InsufficientFunds;
+        long unheld = ticket.held.unheld();
+        if (margin.hasFree(ticket.account, asset, unheld, needed)) {
+            return null;
+        }
+        long free = asset == Assets.MARGIN_ASSET ? Math.min(unheld, margin.aboveInitial(ticket.account)) : unheld;
+        return breach.of(RejectReason.InsufficientFunds, free, needed);
     }
 
     private RejectReason checkOpening(Ticket ticket, long price, long quantity, long hold) {
@@ -145,18 +154,18 @@ final class Risk {
         }
         long exposure = ticket.position.exposure(ticket.side()) + quantity;
         if (exposure > perpetual.maxQuantity()) {
-            return RejectReason.PositionLimit;
+            return breach.of(RejectReason.PositionLimit, perpetual.maxQuantity(), exposure);
         }
         if (perpetual.openInterest() + quantity > perpetual.maxOpenInterest()
                 && ticket.side().crosses(price)) {
-            return RejectReason.OpenInterestLimit;
+            return breach.of(
+                    RejectReason.OpenInterestLimit, perpetual.maxOpenInterest(), perpetual.openInterest() + quantity);
         }
         long before = ticket.position.exposure();
         long moreMargin =
                 MarginRates.initial(perpetual, Math.max(exposure, before)) - MarginRates.initial(perpetual, before);
-        return margin.meetsInitial(ticket, hold + perpetual.slack() + moreMargin)
-                ? null
-                : RejectReason.InsufficientMargin;
+        long cost = hold + perpetual.slack() + moreMargin;
+        return margin.meetsInitial(ticket, cost) ? null : lacksMargin(ticket, cost);
     }
 
     /** Below initial margin, or when nobody knows the equity, an order may cost no more than the maintenance margin that it frees. */
@@ -166,6 +175,10 @@ final class Risk {
                 !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket, hold + perpetual.slack())
                         || hold <= MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
                                 && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
-        return affordable ? null : RejectReason.InsufficientMargin;
+        return affordable ? null : lacksMargin(ticket, hold + perpetual.slack());
+    }
+
+    private RejectReason lacksMargin(Ticket ticket, long cost) {
+        return breach.of(RejectReason.InsufficientMargin, margin.aboveInitial(ticket.account), cost);
     }
 }

@@ -1,11 +1,15 @@
 package meridian.core.trading;
 
 import meridian.core.state.State;
+import meridian.core.state.Tags;
 import meridian.core.wire.Output;
 
 /** The ways into the trading rules. */
 public record Trading(
         OrderEntry entry,
+        ExtendedEntry extendedEntry,
+        AccountOrders accountOrders,
+        Tags tags,
         Cancels cancels,
         MassCancels massCancels,
         IndexPrices indexPrices,
@@ -16,7 +20,7 @@ public record Trading(
         Cover cover) {
 
     public static Trading of(State state, Margin margin, Output output) {
-        Risk risk = new Risk(state, margin);
+        Risk risk = new Risk(state, margin, output.responses().breach);
         AccountUpdates updates = new AccountUpdates(state, output);
         Shortfalls shortfalls = new Shortfalls(state, updates);
         Settlement settlement = new Settlement(state, margin, shortfalls, updates, output);
@@ -24,8 +28,12 @@ public record Trading(
         MassCancels massCancels = new MassCancels(state, cancels, output.responses());
         Matching matching = new Matching(state, settlement, cancels, output.feed());
         Deleveraging deleveraging = new Deleveraging(state, margin, settlement, cancels, output.feed());
+        OrderEntry entry = new OrderEntry(state, risk, matching, cancels, output.responses());
         return new Trading(
-                new OrderEntry(state, risk, matching, cancels, output.responses()),
+                entry,
+                new ExtendedEntry(state, entry, risk, matching, output.responses()),
+                new AccountOrders(state, entry, cancels, output.responses()),
+                state.tags,
                 cancels,
                 massCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
@@ -38,6 +46,7 @@ public record Trading(
 
     /** Carries on with whatever was too large for one record. */
     public void onTick() {
+        tags.onTick();
         massCancels.onTick();
         followUps.round();
         delisting.onTick();

@@ -37,6 +37,7 @@ public abstract class ExchangeView {
     private final Margin margin;
     private final Audit audit;
     private final ControlView control;
+    private final OwnOrders ownOrders;
     private final Session session;
     private final Account account;
     private final Position position;
@@ -47,6 +48,7 @@ public abstract class ExchangeView {
         this.margin = margin;
         this.audit = new Audit(state, margin);
         this.control = new ControlView(state);
+        this.ownOrders = new OwnOrders(state);
         this.session = new Session(state.sessions);
         this.account = new Account(state.accounts);
         this.position = new Position(state.positions);
@@ -55,6 +57,10 @@ public abstract class ExchangeView {
 
     public final ControlView control() {
         return control;
+    }
+
+    public final OwnOrders ownOrders() {
+        return ownOrders;
     }
 
     public final int highestSessionId() {
@@ -118,7 +124,32 @@ public abstract class ExchangeView {
                 session.cancelsOnDisconnect(),
                 session.ordersPerSecond(),
                 session.burst(),
-                session.isDisabled());
+                session.isDisabled(),
+                session.firmBps(),
+                session.isReadOnly(),
+                logins.keyNonce(id));
+    }
+
+    /** An account's sessions that are API keys, revoked or not, oldest first. */
+    public final List<SessionView> apiKeys(int accountId) {
+        List<SessionView> keys = new ArrayList<>();
+        for (int id = account.find(accountId) ? account.firstSession() : 0;
+                id != 0;
+                id = state.logins.nextOfAccount(id)) {
+            if (state.logins.keyNonce(id) != 0) {
+                keys.add(session(id));
+            }
+        }
+        return keys;
+    }
+
+    public final boolean hasAccount(int id) {
+        return account.find(id);
+    }
+
+    /** Is 0 if there is no such account, or it has none. */
+    public final int clearingFirmOf(int accountId) {
+        return account.find(accountId) ? account.clearingSession() : 0;
     }
 
     /** In the order in which they were opened. */

@@ -15,4 +15,7 @@ public record SessionView(
         boolean cancelOnDisconnect,
         int ordersPerSecond,
         int burst,
-        boolean disabled) {}
+        boolean disabled,
+        int firmBps,
+        boolean readOnly,
+        long keyNonce) {}

@@ -143,8 +143,8 @@ final class Encoder {
                 .int64(RejectedEncoder.clientOrderIdEncodingOffset(), next())
                 .int8(RejectedEncoder.reasonEncodingOffset(), small(head))
                 .int64(RejectedEncoder.detailEncodingOffset(), next())
-                .int64(RejectedEncoder.allowedEncodingOffset(), 0)
-                .int64(RejectedEncoder.actualEncodingOffset(), 0);
+                .int64(RejectedEncoder.allowedEncodingOffset(), next())
+                .int64(RejectedEncoder.actualEncodingOffset(), next());
     }
 
     private void added(long head) {

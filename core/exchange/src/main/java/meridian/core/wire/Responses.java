@@ -12,6 +12,9 @@ import meridian.protocol.sbe.BalanceChangedEncoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DoneEncoder;
+import meridian.protocol.sbe.DoneForOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LiquidatedEncoder;
 import meridian.protocol.sbe.Liquidity;
@@ -34,7 +37,11 @@ public final class Responses {
 
     static final int LIQUIDITY_BITS = 4;
 
+    public final Breach breach;
+
     private final Transcript transcript;
+    private final Outlet<ExtendedOrderAcceptedEncoder> extendedAccepted;
+    private final Outlet<DoneForOrderEncoder> doneForOrder;
     private final Outlet<LoggedInEncoder> loggedIn;
     private final Outlet<LoggedOutEncoder> loggedOut;
     private final Outlet<MassCancelledEncoder> massCancelled;
@@ -45,7 +52,11 @@ public final class Responses {
     private final Outlet<StatementStartEncoder> statementStart;
 
     Responses(Outlets outlets) {
+        breach = new Breach(outlets.state().version);
         transcript = outlets.transcript();
+        extendedAccepted = outlets.open(
+                new ExtendedOrderAcceptedEncoder()::wrapAndApplyHeader, ExtendedOrderAcceptedEncoder.BLOCK_LENGTH);
+        doneForOrder = outlets.open(new DoneForOrderEncoder()::wrapAndApplyHeader, DoneForOrderEncoder.BLOCK_LENGTH);
         loggedIn = outlets.open(new LoggedInEncoder()::wrapAndApplyHeader, LoggedInEncoder.BLOCK_LENGTH);
         loggedOut = outlets.open(new LoggedOutEncoder()::wrapAndApplyHeader, LoggedOutEncoder.BLOCK_LENGTH);
         massCancelled = outlets.open(new MassCancelledEncoder()::wrapAndApplyHeader, MassCancelledEncoder.BLOCK_LENGTH);
@@ -73,9 +84,11 @@ public final class Responses {
         send(loggedOut, session);
     }
 
-    public void rejected(Session session, long clientOrderId, RejectReason reason, long detail) {
+    public void rejected(Session session, long clientOrderId, RejectReason reason) {
+        Breach named = breach.forReason(reason);
         long head = head(Transcript.REJECTED, reason.value(), session.id(), 0);
-        transcript.add(RejectedEncoder.BLOCK_LENGTH, head, session.nextResponseNumber(), clientOrderId, detail);
+        transcript.add(RejectedEncoder.BLOCK_LENGTH, head, session.nextResponseNumber(), clientOrderId, named.detail);
+        transcript.and(named.allowed, named.actual);
     }
 
     public void accepted(Ticket ticket) {
@@ -88,6 +101,31 @@ public final class Responses {
                 order.orderRef(),
                 order.price());
         transcript.and(order.open());
+    }
+
+    /** For an order that has all its terms, and repeats those of the request that a {@code NewOrder} lacks. */
+    public void accepted(Ticket ticket, ExtendedOrderDecoder request) {
+        Order order = ticket.order;
+        ExtendedOrderAcceptedEncoder accepted = extendedAccepted
+                .encoder
+                .clientOrderId(order.orderRef())
+                .instrumentId((short) order.instrument())
+                .side(order.side())
+                .price(order.price())
+                .quantity(order.open())
+                .triggerKind(request.triggerKind())
+                .triggerSource(request.triggerSource())
+                .triggerPrice(request.triggerPrice())
+                .pairedWith(request.pairedWith())
+                .expiresAt(request.expiresAt())
+                .quoteAmount(request.quoteAmount())
+                .orderType(request.orderType())
+                .timeInForce(request.timeInForce())
+                .reduceOnly(request.reduceOnly());
+        for (int index = 0; index < ExtendedOrderDecoder.tagLength(); index++) {
+            accepted.tag(index, request.tag(index));
+        }
+        send(extendedAccepted, ticket.session);
     }
 
     /** Must come before the execution's trade and fills, which do not repeat its terms. */
@@ -142,6 +180,11 @@ public final class Responses {
     public void done(Session session, long clientOrderId) {
         done.encoder.clientOrderId(clientOrderId);
         send(done, session);
+    }
+
+    public void doneForOrder(Session session, long clientOrderId, int owner, long orderRef) {
+        doneForOrder.encoder.clientOrderId(clientOrderId).sessionId(owner).orderRef(orderRef);
+        send(doneForOrder, session);
     }
 
     public void liquidated(

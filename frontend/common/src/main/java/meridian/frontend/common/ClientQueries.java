@@ -5,7 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import meridian.delivery.Asker;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.topics.Query;
+import meridian.delivery.topics.WholeQuery;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.AccountQueryDecoder;
+import meridian.protocol.sbe.ApiKeysQueryDecoder;
+import meridian.protocol.sbe.OrderQueryDecoder;
+import meridian.protocol.sbe.OrdersQueryDecoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedEncoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
@@ -16,6 +21,8 @@ import meridian.protocol.sbe.VenueQueryDecoder;
 import meridian.protocol.soup.MalformedPacketException;
 import meridian.protocol.soup.Packets;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** One client's queries. It has one at a time with the replicas, so clients take turns there. */
 public final class ClientQueries implements Asker {
@@ -50,6 +57,7 @@ public final class ClientQueries implements Asker {
         // Every query begins with the fields of this one.
         ReferenceQueryDecoder query = client.decode(new ReferenceQueryDecoder(), request);
         long subjectId = 0;
+        MessageDecoderFlyweight whole = null;
         switch (templateId) {
             case AccountQueryDecoder.TEMPLATE_ID ->
                 subjectId = client.decode(new AccountQueryDecoder(), request).accountId();
@@ -57,6 +65,10 @@ public final class ClientQueries implements Asker {
                 subjectId = client.decode(new SessionQueryDecoder(), request).sessionId();
             case TransferQueryDecoder.TEMPLATE_ID ->
                 subjectId = client.decode(new TransferQueryDecoder(), request).reference();
+            case ApiKeysQueryDecoder.TEMPLATE_ID ->
+                subjectId = client.decode(new ApiKeysQueryDecoder(), request).accountId();
+            case OrdersQueryDecoder.TEMPLATE_ID -> whole = client.decode(new OrdersQueryDecoder(), request);
+            case OrderQueryDecoder.TEMPLATE_ID -> whole = client.decode(new OrderQueryDecoder(), request);
             case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> {}
             default -> {
                 refuse(query.queryId(), RefusalReason.UnknownQuery); // It is of a later release.
@@ -70,10 +82,13 @@ public final class ClientQueries implements Asker {
         waiting = behind && nowNanos - waitingSinceNanos < (inTouch ? FrontEnd.MAX_LAG_NANOS : SHORT_WAIT_NANOS);
         if (!behind) {
             asking = true;
-            replicas.ask(
-                    Query.TOPIC,
-                    new Query(templateId, query.queryId(), subjectId, client.isOperator(), client.claim()).encode(),
-                    this);
+            Query question = new Query(templateId, query.queryId(), subjectId, client.isOperator(), client.claim());
+            if (whole == null) {
+                replicas.ask(Query.TOPIC, question.encode(), this);
+            } else {
+                DirectBuffer known = new UnsafeBuffer(request, 0, Envelope.HEADER_BYTES + whole.sbeBlockLength());
+                replicas.ask(WholeQuery.TOPIC, new WholeQuery(question, known).encode(), this);
+            }
         } else if (!waiting) {
             refuse(query.queryId(), RefusalReason.Behind);
         }

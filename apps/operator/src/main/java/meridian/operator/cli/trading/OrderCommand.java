@@ -6,11 +6,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import meridian.client.Decimals;
 import meridian.client.Order;
+import meridian.client.RejectedException;
+import meridian.client.RejectionText;
 import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.client.query.ReferenceData.Instrument;
+import meridian.operator.OperatorException;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.Venue;
+import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import picocli.CommandLine.Command;
@@ -23,6 +27,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "  ./meridian order buy 0.01 BTC-USD",
+            "  ./meridian order buy 500 BTC-USD --quote-amount --tag savings-1",
             "  ./meridian order sell 2 ETH-PERP 3010.50 --tif post --session 12"
         })
 public final class OrderCommand extends TraderCommand {
@@ -47,17 +52,28 @@ public final class OrderCommand extends TraderCommand {
     @Option(names = "--display", paramLabel = "QUANTITY", description = "An iceberg that shows only this much.")
     private String display;
 
+    @Option(
+            names = "--tag",
+            paramLabel = "TAG",
+            description = "Your own name for it, of up to 36 characters. A second order with that tag is rejected.")
+    private String tag;
+
+    @Option(
+            names = "--quote-amount",
+            description = "QUANTITY is what a market buy on a spot book spends of the quote asset, before the fee.")
+    private boolean byQuoteAmount;
+
     @Override
     public Integer call() {
         Venue venue = venue();
         Catalogue catalogue = Catalogue.of(venue);
         Instrument instrument = catalogue.instrument(symbol);
-        Order order = order(instrument);
+        Order order = order(instrument, catalogue);
         List<Response> responses = new CopyOnWriteArrayList<>();
         Response.OrderAccepted accepted;
         AtomicReference<String> timeline = new AtomicReference<>("");
         try (TraderClient trader = venue.trader(session -> session.onTimeline(timeline::set), responses::add)) {
-            accepted = Venue.outcome(trader.place(order));
+            accepted = place(trader, order, catalogue);
             out().printf(
                             "Order %d accepted at sequence %d: %s %s %s at %s%n",
                             accepted.orderRef(),
@@ -85,11 +101,38 @@ public final class OrderCommand extends TraderCommand {
         Venue.outcome(trader.cancel(0).handle((cancelled, rejection) -> 0));
     }
 
-    private Order order(Instrument instrument) {
+    private static Response.OrderAccepted place(TraderClient trader, Order order, Catalogue catalogue) {
+        try {
+            return Venue.outcome(trader.place(order));
+        } catch (RejectedException e) {
+            RejectionText text = RejectionText.forOrder(catalogue.reference(), order.instrumentId(), order.side());
+            throw new OperatorException("the order was rejected: " + text.of(e.rejection()), e);
+        }
+    }
+
+    private Order sized(Instrument instrument, Catalogue catalogue) {
+        if (byQuoteAmount) {
+            if (side != Side.Buy || price != null || instrument.kind() != InstrumentKind.Spot) {
+                throw new OperatorException("--quote-amount is for a buy on a spot book, without a price");
+            }
+            int decimals = catalogue
+                    .reference()
+                    .asset(instrument.quoteAssetId())
+                    .orElseThrow()
+                    .decimals();
+            return Order.marketBuyFor(instrument.id(), Decimals.parse(quantity, decimals));
+        }
         long units = Decimals.parse(quantity, instrument.quantityDecimals());
-        Order order = price == null
+        return price == null
                 ? Order.market(instrument.id(), side, units)
                 : Order.limit(instrument.id(), side, Decimals.parse(price, instrument.priceDecimals()), units);
+    }
+
+    private Order order(Instrument instrument, Catalogue catalogue) {
+        Order order = sized(instrument, catalogue);
+        if (tag != null) {
+            order = order.withTag(tag);
+        }
         if (life != null) {
             order = order.timeInForce(life.timeInForce);
         }

@@ -1,0 +1,49 @@
+package meridian.core.state;
+
+import java.util.Arrays;
+import meridian.core.store.HashSalt;
+
+/** A client's name for an order, in hand. Its 36 characters have seven bits each, and so fill four words. */
+public final class Tag {
+    static final int WORDS = 4;
+
+    private static final int CHARACTER_BITS = 7;
+    private static final int PER_WORD = 9;
+
+    /** The caller writes a request's field here, and then calls {@link #pack}. */
+    public final byte[] bytes = new byte[WORDS * PER_WORD];
+
+    final long[] words = new long[WORDS];
+
+    /** Returns whether the bytes are printable and followed only by zeros, as those of an empty tag are too. */
+    public boolean pack() {
+        Arrays.fill(words, 0);
+        int length = 0;
+        for (; length < bytes.length && bytes[length] > ' ' && bytes[length] <= '~'; length++) {
+            words[length / PER_WORD] |= (long) bytes[length] << (length % PER_WORD * CHARACTER_BITS);
+        }
+        int zeros = length;
+        while (zeros < bytes.length && bytes[zeros] == 0) {
+            zeros++;
+        }
+        return zeros == bytes.length;
+    }
+
+    public boolean isEmpty() {
+        return words[0] == 0;
+    }
+
+    int hash(int account) {
+        long hash = HashSalt.mix(account);
+        for (long word : words) {
+            hash = HashSalt.mix(Long.rotateLeft(hash, Integer.SIZE) + word);
+        }
+        return (int) (hash >>> Integer.SIZE);
+    }
+
+    static void unpack(long word, StringBuilder text) {
+        for (long rest = word; rest != 0; rest >>>= CHARACTER_BITS) {
+            text.append((char) (rest & ((1 << CHARACTER_BITS) - 1)));
+        }
+    }
+}

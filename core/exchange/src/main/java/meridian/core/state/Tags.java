@@ -1,0 +1,252 @@
+package meridian.core.state;
+
+import static meridian.core.store.Invariant.invariant;
+
+import java.util.function.IntConsumer;
+import meridian.core.store.Chains;
+import meridian.core.store.Column;
+import meridian.core.store.Layout;
+import meridian.core.store.PooledTable;
+import meridian.core.store.RowOrder;
+import meridian.core.store.SummedSlabs;
+import meridian.core.view.OwnOrderView;
+import meridian.protocol.sbe.OrderStatus;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.TimeInForce;
+
+/**
+ * The tags that accounts have: those of open orders, and a queue of those whose orders have lately ended. A tag's key is the number of
+ * the record that took it. It keeps what became of its order, which is all that a client who has lost an outcome can ask for.
+ */
+public final class Tags extends PooledTable {
+    private static final long KEPT_NANOS = 300_000_000_000L;
+    private static final int FORGOTTEN_PER_TICK = 10_000;
+
+    private static final Layout LAYOUT = Layout.chained("orderTag", 16);
+    private static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
+    private static final Column SESSION = LAYOUT.unsigned("sessionId", Layout.ID_BITS);
+    private static final Column INSTRUMENT = LAYOUT.unsigned("instrumentId", Layout.SHORT_ID_BITS);
+    private static final Column SELLS = LAYOUT.unsigned("sells", Layout.FLAG_BITS);
+    private static final Column REDUCE_ONLY = LAYOUT.unsigned("reduceOnly", Layout.FLAG_BITS);
+    private static final Column TYPE = LAYOUT.unsigned("orderType", Layout.ENUM_BITS);
+    private static final Column TIME_IN_FORCE = LAYOUT.unsigned("timeInForce", Layout.ENUM_BITS);
+    private static final Column[] TEXT = LAYOUT.numbers("text", Tag.WORDS);
+    private static final Column ORDER_ID = LAYOUT.number("orderId");
+    private static final Column ORDER_REF = LAYOUT.number("orderRef");
+
+    // These are 0 while the order is open.
+    private static final Column DUE = LAYOUT.number("dueAtRunningNanos");
+    private static final Column PLACE = LAYOUT.number("placeInQueue");
+    private static final Column PRICE = LAYOUT.unsigned("price", Layout.AMOUNT_BITS);
+    private static final Column CANCELLED = LAYOUT.unsigned("cancelledQuantity", Layout.AMOUNT_BITS);
+    private static final Column FILLED = LAYOUT.unsigned("filledQuantity", Layout.AMOUNT_BITS);
+    private static final Column FILLED_VALUE = LAYOUT.number("filledValue");
+
+    /** The queue from its front, and then the tags of open orders. */
+    private static final RowOrder QUEUE_FIRST =
+            (tags, row) -> tags.get(row, PLACE) != 0 ? tags.get(row, PLACE) : (1L << 62) + tags.key(row);
+
+    private final State state;
+    private final Chains byText = new Chains(this);
+    private final Column[] logical = columns().toArray(Column[]::new);
+    private final SummedSlabs nextByRow;
+    private final SummedSlabs countByAccount;
+    private int oldest = NONE;
+    private int newest = NONE;
+    private int count;
+
+    Tags(State state) {
+        super(state.store, LAYOUT);
+        this.state = state;
+        this.nextByRow = new SummedSlabs(state.store);
+        this.countByAccount = new SummedSlabs(state.store);
+    }
+
+    /** On the whole venue. */
+    public int count() {
+        return count;
+    }
+
+    public int countOf(int account) {
+        return countByAccount.getInt(account);
+    }
+
+    /** The checked row, or {@code NONE} if the account does not have that tag. */
+    public int find(int account, Tag tag) {
+        int row = byText.first(tag.hash(account));
+        while (row != NONE && !matches(check(row), account, tag)) {
+            row = byText.next(row);
+        }
+        return row;
+    }
+
+    public long orderId(int row) {
+        return get(row, ORDER_ID);
+    }
+
+    public int session(int row) {
+        return getInt(row, SESSION);
+    }
+
+    public long orderRef(int row) {
+        return get(row, ORDER_REF);
+    }
+
+    public boolean isOpen(int row) {
+        return !is(row, PLACE);
+    }
+
+    /** At most once in a record, for an order without a tag. One that is on the book must then be saved. */
+    public void give(Order order, OrderType type, Tag tag) {
+        int row = insert(state.venue.sequence());
+        set(row, ACCOUNT, order.account());
+        set(row, SESSION, order.session());
+        set(row, INSTRUMENT, order.instrument());
+        set(row, SELLS, order.sells());
+        set(row, REDUCE_ONLY, order.isReduceOnly());
+        set(row, TYPE, type.value());
+        set(row, TIME_IN_FORCE, order.timeInForce().value());
+        set(row, ORDER_ID, order.id());
+        set(row, ORDER_REF, order.orderRef());
+        for (int word = 0; word < Tag.WORDS; word++) {
+            set(row, TEXT[word], tag.words[word]);
+        }
+        index(row, tag);
+        order.setTag(row);
+    }
+
+    /** For an order with a tag that is being cancelled, and still has its open quantity. */
+    public void onCancel(Order order) {
+        set(checkUnlessTrusting(order.tag()), CANCELLED, order.open());
+    }
+
+    /** Takes an order's tag off it, and puts that in the queue. */
+    public void end(Order order) {
+        int row = checkUnlessTrusting(order.tag());
+        invariant(orderId(row) == order.id(), "an order leads to its own tag");
+        set(row, DUE, state.storage.runningNanos(state.venue.nowNanos()) + KEPT_NANOS);
+        set(row, PLACE, newest == NONE ? 1 : get(checkUnlessTrusting(newest), PLACE) + 1);
+        set(row, PRICE, order.price());
+        set(row, FILLED, order.filled());
+        set(row, FILLED_VALUE, order.filledValue());
+        enqueue(row);
+        order.setTag(NONE);
+    }
+
+    public void onTick() {
+        long nowNanos = state.storage.runningNanos(state.venue.nowNanos());
+        for (int left = FORGOTTEN_PER_TICK; left > 0 && oldest != NONE && get(check(oldest), DUE) < nowNanos; left--) {
+            forgetOldest();
+        }
+    }
+
+    /** Is empty for {@code NONE}. */
+    public String text(int row) {
+        StringBuilder text = new StringBuilder();
+        for (int word = 0; word < Tag.WORDS && row != NONE; word++) {
+            Tag.unpack(get(check(row), TEXT[word]), text);
+        }
+        return text.toString();
+    }
+
+    /** The order of a tag that is no longer open, as it was when it ended. */
+    public OwnOrderView endedOrder(int row) {
+        return new OwnOrderView(
+                orderId(row),
+                session(row),
+                orderRef(row),
+                getInt(row, INSTRUMENT),
+                Sides.of(getInt(row, SELLS)),
+                is(row, CANCELLED) ? OrderStatus.Cancelled : OrderStatus.Filled,
+                OrderType.get((short) get(row, TYPE)),
+                TimeInForce.get((short) get(row, TIME_IN_FORCE)),
+                is(row, REDUCE_ONLY),
+                get(row, PRICE),
+                get(row, FILLED) + get(row, CANCELLED),
+                0,
+                get(row, FILLED),
+                get(row, FILLED_VALUE),
+                0,
+                OwnOrderView.Conditions.NONE,
+                text(row));
+    }
+
+    @Override
+    protected int insert(long key) {
+        return take(key);
+    }
+
+    /** The orders have been restored by now, and a snapshot has the queue in order. */
+    @Override
+    public void finishRestoring() {
+        Tag tag = new Tag();
+        Account account = new Account(state.accounts);
+        Order order = new Order(state.orders);
+        for (int row = 1; row <= highestRow(); row++) {
+            for (int word = 0; word < Tag.WORDS; word++) {
+                tag.words[word] = get(row, TEXT[word]);
+            }
+            index(row, tag);
+            if (isOpen(row)) {
+                boolean found = account.find(getInt(row, ACCOUNT))
+                        && state.openOrders.find(account, session(row), orderRef(row), order);
+                invariant(found, "a tag that is not queued has an open order");
+                state.orders.setLink(order.row(), Order.TAG, row);
+            } else {
+                enqueue(row);
+            }
+        }
+    }
+
+    @Override
+    protected RowOrder rowOrder() {
+        return QUEUE_FIRST;
+    }
+
+    @Override
+    public void forEach(IntConsumer visitor) {
+        forEachInRowOrder(visitor);
+    }
+
+    private boolean matches(int row, int account, Tag tag) {
+        long difference = get(row, ACCOUNT) ^ account;
+        for (int word = 0; word < Tag.WORDS; word++) {
+            difference |= get(row, TEXT[word]) ^ tag.words[word];
+        }
+        return difference == 0;
+    }
+
+    private void index(int row, Tag tag) {
+        byText.add(row, tag.hash(getInt(row, ACCOUNT)));
+        addToCounts(getInt(row, ACCOUNT), 1);
+    }
+
+    private void enqueue(int row) {
+        if (newest == NONE) {
+            oldest = row;
+        } else {
+            nextByRow.setInt(newest, row);
+        }
+        newest = row;
+    }
+
+    private void forgetOldest() {
+        int row = oldest;
+        if (row == newest) {
+            oldest = newest = NONE;
+        } else {
+            oldest = nextByRow.getInt(row);
+        }
+        byText.remove(row);
+        addToCounts(getInt(row, ACCOUNT), -1);
+        for (Column column : logical) {
+            set(row, column, 0);
+        }
+        recycle(row);
+    }
+
+    private void addToCounts(int account, int change) {
+        count += change;
+        countByAccount.setInt(account, countOf(account) + change);
+    }
+}

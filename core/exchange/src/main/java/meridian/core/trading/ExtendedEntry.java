@@ -1,0 +1,77 @@
+package meridian.core.trading;
+
+import meridian.core.state.Instrument;
+import meridian.core.state.Instruments;
+import meridian.core.state.State;
+import meridian.core.state.Ticket;
+import meridian.core.wire.OrderRequest;
+import meridian.core.wire.Responses;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+
+/** Takes an {@code ExtendedOrder}, so that a {@code NewOrder} pays nothing for the terms that it lacks. */
+public final class ExtendedEntry {
+    private final Instruments instruments;
+    private final OrderEntry entry;
+    private final Tagging tagging;
+    private final BuysByAmount buysByAmount;
+    private final Matching matching;
+    private final Responses responses;
+
+    ExtendedEntry(State state, OrderEntry entry, Risk risk, Matching matching, Responses responses) {
+        this.instruments = state.instruments;
+        this.entry = entry;
+        this.tagging = new Tagging(state, responses.breach);
+        this.buysByAmount = new BuysByAmount(state, entry, risk, matching, responses.breach);
+        this.matching = matching;
+        this.responses = responses;
+    }
+
+    /** Both readers stand on the same request. Returns null if it was accepted. */
+    public RejectReason onOrder(Ticket ticket, long clientOrderId, OrderRequest plain, ExtendedOrderDecoder request) {
+        if (entry.isLate(ticket, request.deadline())) {
+            return entry.tooLate(request.deadline());
+        }
+        Instrument instrument = instruments.find(request.instrumentId());
+        RejectReason refusal = tagging.check(ticket.account.id(), request);
+        if (refusal == null) {
+            refusal = checkFields(instrument, plain, request);
+        }
+        if (refusal != null) {
+            return refusal;
+        }
+        boolean byAmount = request.quoteAmount() != 0;
+        refusal = byAmount
+                ? buysByAmount.open(ticket, clientOrderId, instrument, request)
+                : entry.open(ticket, clientOrderId, instrument, plain);
+        if (refusal != null) {
+            return refusal;
+        }
+        accept(ticket, request);
+        matching.match(ticket);
+        if (byAmount) {
+            buysByAmount.chargeWalk(ticket);
+        }
+        return null;
+    }
+
+    private void accept(Ticket ticket, ExtendedOrderDecoder request) {
+        tagging.attach(ticket.order, request.orderType());
+        responses.accepted(ticket, request);
+    }
+
+    private static RejectReason checkFields(Instrument instrument, OrderRequest plain, ExtendedOrderDecoder request) {
+        RejectReason refusal = OrderEntry.checkFields(instrument, plain);
+        if (refusal != null && refusal != RejectReason.FeatureNotActive) {
+            return refusal;
+        }
+        boolean valid = request.quoteAmount() != 0
+                ? BuysByAmount.isValid(instrument, request)
+                : request.triggerKind() == TriggerKind.None
+                        && request.triggerSource() == TriggerSource.Mark
+                        && (request.triggerPrice() | request.pairedWith() | request.expiresAt()) == 0;
+        return valid ? refusal : RejectReason.InvalidField;
+    }
+}

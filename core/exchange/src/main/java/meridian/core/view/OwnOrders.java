@@ -1,0 +1,125 @@
+package meridian.core.view;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import meridian.core.state.Account;
+import meridian.core.state.OpenOrders;
+import meridian.core.state.Order;
+import meridian.core.state.Session;
+import meridian.core.state.State;
+import meridian.core.state.Tag;
+import meridian.core.state.Tags;
+import meridian.core.store.Table;
+import meridian.protocol.sbe.OrderStatus;
+import meridian.protocol.sbe.OrderType;
+
+/** Finds and lists one account's orders. What does not exist is null. */
+public final class OwnOrders {
+    /** Where an order stands in its account's list. The session 0 stands for the beginning. */
+    public record Place(int sessionId, int instrumentId, long orderId, long orderRef) {}
+
+    private final State state;
+    private final Account account;
+    private final Session session;
+    private final Order order;
+    private final Tag tag = new Tag();
+
+    OwnOrders(State state) {
+        this.state = state;
+        this.account = new Account(state.accounts);
+        this.session = new Session(state.sessions);
+        this.order = new Order(state.orders);
+    }
+
+    public OwnOrderView find(int accountId, int sessionId, long orderRef) {
+        return account.find(accountId) && state.openOrders.find(account, sessionId, orderRef, order) ? view() : null;
+    }
+
+    /** The order may have ended. */
+    public OwnOrderView tagged(int accountId, byte[] field) {
+        System.arraycopy(field, 0, tag.bytes, 0, tag.bytes.length);
+        Tags tags = state.tags;
+        int row = tag.pack() ? tags.find(accountId, tag) : Table.NONE;
+        if (row == Table.NONE) {
+            return null;
+        }
+        return tags.isOpen(row) ? find(accountId, tags.session(row), tags.orderRef(row)) : tags.endedOrder(row);
+    }
+
+    /**
+     * The next open orders, in the order in which a mass cancel would take them. Is null if the place cannot be found at little cost.
+     *
+     * @param instrumentId 0 for all
+     */
+    public List<OwnOrderView> list(int accountId, int instrumentId, Place after, int most) {
+        account.moveTo(accountId);
+        boolean resumes = after.sessionId() != 0;
+        if (resumes
+                && (!session.find(after.sessionId())
+                        || session.account() != accountId
+                        || !state.instruments.exists(after.instrumentId()))) {
+            return null;
+        }
+        List<OwnOrderView> page = new ArrayList<>();
+        IntPredicate wantsMore = row -> {
+            order.moveTo(row);
+            page.add(view());
+            return page.size() < most;
+        };
+        if (resumes && !resume(after, wantsMore)) {
+            return null;
+        }
+        int first = resumes ? after.sessionId() : account.firstSession();
+        for (int id = first; id != 0 && page.size() < most; id = state.logins.nextOfAccount(id)) {
+            int done = id == after.sessionId() ? after.instrumentId() : 0;
+            for (int book = nextBook(id, 0); book != 0 && page.size() < most; book = nextBook(id, book)) {
+                if (book > done && (instrumentId == 0 || book == instrumentId)) {
+                    state.openOrders.visit(account, id, book, 0, Table.NONE, wantsMore);
+                }
+            }
+        }
+        state.visits += page.size();
+        return page;
+    }
+
+    private boolean resume(Place after, IntPredicate wantsMore) {
+        boolean open = state.openOrders.find(account, after.sessionId(), after.orderRef(), order)
+                && order.instrument() == after.instrumentId();
+        state.visits += open ? 0 : OpenOrders.LONGEST_SEARCH;
+        return state.openOrders.visit(
+                account,
+                after.sessionId(),
+                after.instrumentId(),
+                after.orderId(),
+                open ? order.row() : Table.NONE,
+                wantsMore);
+    }
+
+    private int nextBook(int sessionId, int after) {
+        state.visits++;
+        boolean mayBeMore = session.moveTo(sessionId).openOrders() > 0 && after < state.instruments.highestRow();
+        return mayBeMore ? state.openOrders.nextBook(account, sessionId, after) : 0;
+    }
+
+    private OwnOrderView view() {
+        return new OwnOrderView(
+                order.id(),
+                order.session(),
+                order.orderRef(),
+                order.instrument(),
+                order.side(),
+                OrderStatus.Resting,
+                OrderType.Limit,
+                order.timeInForce(),
+                order.isReduceOnly(),
+                order.price(),
+                order.filled() + order.open(),
+                order.open(),
+                order.filled(),
+                order.filledValue(),
+                order.display(),
+                OwnOrderView.Conditions.NONE,
+                state.tags.text(order.tag()));
+    }
+}
