@@ -49,7 +49,8 @@ public final class Opening {
 
     /** Accounts with many orders can use only three quarters of it. */
     public static int capacity(Workload workload) {
-        return (int) Math.min(MAX_CAPACITY, Math.max(DEFAULT_CAPACITY, 2L * workload.restingOrders()));
+        long orders = workload.restingOrders() + (long) workload.makers() * workload.quotesPerMaker();
+        return (int) Math.min(MAX_CAPACITY, Math.max(DEFAULT_CAPACITY, 2 * orders));
     }
 
     public void open() {

@@ -9,6 +9,7 @@ import meridian.harness.workload.Mix.Kind;
 import meridian.harness.workload.Phase;
 import meridian.harness.workload.Workload;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.SelfTradeRule;
@@ -41,6 +42,7 @@ public final class OrderFlow {
     private final SplittableRandom random;
     private final Odds openingOdds;
     private final int bookLevels;
+    private final int makers;
     private final double icebergShare;
     private final double tradedAwayShare;
     private long wantedOrders;
@@ -57,6 +59,7 @@ public final class OrderFlow {
         random = new SplittableRandom(share.seed(workload.seed(), 2));
         openingOdds = new Odds(workload, first, share);
         bookLevels = workload.bookLevels();
+        makers = workload.makers();
         beliefs = new Beliefs(workload, sweepSize);
         owners = new BookOwners(workload, share);
         icebergShare = Math.min(MAX_ICEBERG_SHARE, RESTING_ICEBERGS / workload.restingOrders());
@@ -143,6 +146,9 @@ public final class OrderFlow {
         if (kind == Kind.CLOSE && trader.positions.size() == 0) {
             kind = Kind.IOC;
         }
+        if (kind == Kind.QUOTE && trader.number >= makers) {
+            kind = holdingBookSize(Kind.REPLACE, trader.openOrders.size() > 0);
+        }
         newestKind = kind;
         sent[kind.ordinal()]++;
         if (!(kind == Kind.CLOSE ? roomForCloses : roomForOrders) && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
@@ -154,6 +160,7 @@ public final class OrderFlow {
             case REPLACE -> replace(trader.openOrders, clientOrderId);
             case IOC, FOK, MARKET -> aggressive(trader, clientOrderId, instrumentId, kind);
             case MASS_CANCEL -> request.massCancel(clientOrderId, instrumentId);
+            case QUOTE -> quote(clientOrderId, instrumentId);
             case CLOSE -> close(trader.positions, clientOrderId, instrumentId);
         }
         return true;
@@ -207,6 +214,18 @@ public final class OrderFlow {
         }
         trader.openOrders.add(clientOrderId, instrumentId, side, price, lots);
         beliefs.opened();
+    }
+
+    /** Each side begins at a new distance from the mid, so that few of the last quotes can stay. That is the dearest case. */
+    private void quote(long clientOrderId, int instrumentId) {
+        MassQuoteEncoder quote = request.quote(clientOrderId, instrumentId, Mix.QUOTED_LEVELS);
+        long bid = passivePrice(instrumentId, Side.Buy, 0);
+        long ask = passivePrice(instrumentId, Side.Sell, 0);
+        for (int entry = 0; entry < 2 * Mix.QUOTED_LEVELS; entry++) {
+            long distance = entry % Mix.QUOTED_LEVELS * Market.TICK;
+            quote.entries(2 * entry, entry < Mix.QUOTED_LEVELS ? bid - distance : ask + distance)
+                    .entries(2 * entry + 1, restingLots() * Market.LOT);
+        }
     }
 
     private void cancel(OpenOrders orders, long clientOrderId) {

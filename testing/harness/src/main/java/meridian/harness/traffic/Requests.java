@@ -1,9 +1,11 @@
 package meridian.harness.traffic;
 
 import meridian.protocol.Envelope;
+import meridian.protocol.Quotes;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
@@ -16,13 +18,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One reused buffer that holds the newest request. The session stamps the deadline. */
 public final class Requests {
-    private final UnsafeBuffer buffer =
-            new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + NewOrderEncoder.BLOCK_LENGTH]);
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
     private final CancelOrderEncoder cancel = new CancelOrderEncoder();
     private final ReplaceOrderEncoder replace = new ReplaceOrderEncoder();
     private final MassCancelEncoder massCancel = new MassCancelEncoder();
+    private final MassQuoteEncoder quote = new MassQuoteEncoder();
     private int blockLength;
 
     public MutableDirectBuffer buffer() {
@@ -72,6 +74,19 @@ public final class Requests {
         massCancel
                 .wrapAndApplyHeader(buffer, 0, header)
                 .clientOrderId(clientOrderId)
-                .instrumentId((short) instrumentId);
+                .instrumentId((short) instrumentId)
+                .wholeAccount(Flag.No);
+    }
+
+    /** With so many entries on each side, which the caller fills in. */
+    MassQuoteEncoder quote(long clientOrderId, int instrumentId, int levels) {
+        blockLength = Quotes.blockLength(2 * levels);
+        quote.wrapAndApplyHeader(buffer, 0, header);
+        header.blockLength(blockLength);
+        return quote.clientOrderId(clientOrderId)
+                .deadline(0)
+                .instrumentId((short) instrumentId)
+                .bids((short) levels)
+                .asks((short) levels);
     }
 }

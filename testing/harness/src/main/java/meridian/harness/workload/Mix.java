@@ -18,6 +18,9 @@ public record Mix(
         double stop,
         double quote) {
 
+    /** On each side of a mass quote. */
+    public static final int QUOTED_LEVELS = 5;
+
     public enum Kind {
         LIMIT,
         CANCEL,
@@ -26,7 +29,8 @@ public record Mix(
         FOK,
         MARKET,
         MASS_CANCEL,
-        CLOSE;
+        CLOSE,
+        QUOTE;
 
         public boolean isAggressive() {
             return this == IOC || this == FOK || this == MARKET || this == CLOSE;
@@ -35,8 +39,7 @@ public record Mix(
 
     public Mix {
         require(stop == 0, "stop must be 0, because the venue has no stop orders yet");
-        require(quote == 0, "quote must be 0, because the venue has no mass quotes yet");
-        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel, close)
+        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel, close, quote)
                 .summaryStatistics();
         require(shares.getMin() >= 0 && shares.getSum() > 0, "mix needs a share above 0, and none below");
     }
@@ -45,9 +48,13 @@ public record Mix(
         this(limit, cancel, replace, ioc, fok, market, massCancel, 0, 0, 0);
     }
 
-    /** In the order of {@link Kind}. The length decides what a seed draws, so it ends before closes if there are none. */
+    /** In the order of {@link Kind}. The length decides what a seed draws, so the kinds after mass cancels are there only as far as they are used. */
     public double[] shares() {
-        double[] shares = {limit, cancel, replace, ioc, fok, market, massCancel, close};
-        return close == 0 ? Arrays.copyOf(shares, Kind.CLOSE.ordinal()) : shares;
+        double[] shares = {limit, cancel, replace, ioc, fok, market, massCancel, close, quote};
+        int length = shares.length;
+        while (length > Kind.CLOSE.ordinal() && shares[length - 1] == 0) {
+            length--;
+        }
+        return Arrays.copyOf(shares, length);
     }
 }

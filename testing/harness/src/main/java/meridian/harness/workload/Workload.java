@@ -50,6 +50,7 @@ public record Workload(
                 makers >= 0 && makers < Math.min(sessions, accounts),
                 "makers must be from 0 to one less than sessions and accounts, since others send the aggressive orders");
         require(makers > 0 || phases.stream().allMatch(phase -> phase.makerShare() == 0), "maker_share needs makers");
+        require(makers > 0 || phases.stream().allMatch(phase -> phase.mix().quote() == 0), "quote needs makers");
         long places = Math.max(0, accounts - sessions) / 2 * 2 * Math.round(instruments * perpetualShare);
         require(
                 offlinePositions >= 0 && offlinePositions <= places,
@@ -63,6 +64,11 @@ public record Workload(
     /** The subscribers besides those that follow every book. */
     public int audience() {
         return orderSubscribers + levelSubscribers;
+    }
+
+    /** The most that one maker has on all books together. They come on top of the resting orders. */
+    public int quotesPerMaker() {
+        return phases.stream().anyMatch(phase -> phase.mix().quote() > 0) ? 2 * Mix.QUOTED_LEVELS * instruments : 0;
     }
 
     public double seconds() {
