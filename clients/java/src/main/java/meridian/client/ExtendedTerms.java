@@ -4,15 +4,23 @@ import meridian.protocol.sbe.ExtendedOrderEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The terms that most orders lack. An {@link Order} that has any needs cluster version 4. */
-public record ExtendedTerms(String tag, long quoteAmount) {
-    public static final ExtendedTerms NONE = new ExtendedTerms("", 0);
+public record ExtendedTerms(String tag, long quoteAmount, Trigger trigger, long pairedWith) {
+    public static final ExtendedTerms NONE = new ExtendedTerms("", 0, Trigger.NONE, 0);
 
     ExtendedTerms withTag(String name) {
-        return new ExtendedTerms(name, quoteAmount);
+        return new ExtendedTerms(name, quoteAmount, trigger, pairedWith);
     }
 
     ExtendedTerms withQuoteAmount(long amount) {
-        return new ExtendedTerms(tag, amount);
+        return new ExtendedTerms(tag, amount, trigger, pairedWith);
+    }
+
+    ExtendedTerms withTrigger(Trigger awaited) {
+        return new ExtendedTerms(tag, quoteAmount, awaited, pairedWith);
+    }
+
+    ExtendedTerms withPartner(long orderRef) {
+        return new ExtendedTerms(tag, quoteAmount, trigger, orderRef);
     }
 
     /** If there are any, turns the {@code NewOrder} at the start of the buffer into an {@code ExtendedOrder}, which begins alike. */
@@ -21,6 +29,10 @@ public record ExtendedTerms(String tag, long quoteAmount) {
             new ExtendedOrderEncoder()
                     .wrapAndApplyHeader(buffer, 0, FieldValues.header())
                     .quoteAmount(quoteAmount)
+                    .triggerKind(trigger.kind())
+                    .triggerSource(trigger.source())
+                    .triggerPrice(trigger.price())
+                    .pairedWith(pairedWith)
                     .tag(tag);
         }
     }

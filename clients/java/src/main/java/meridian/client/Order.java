@@ -97,6 +97,20 @@ public record Order(
         return with(extended.withTag(OrderName.tag(tag).tag()));
     }
 
+    /** Makes it wait, unseen and with no margin set aside, until the trigger is reached. {@link Response.OrderTriggered} then says so. */
+    public Order when(Trigger trigger) {
+        return with(extended.withTrigger(trigger));
+    }
+
+    /**
+     * Whichever of the two first triggers, trades or is cancelled by you cancels the other. At least one of them has a trigger.
+     *
+     * @param orderRef an open order of the same session, instrument and side
+     */
+    public Order pairedWith(long orderRef) {
+        return with(extended.withPartner(orderRef));
+    }
+
     private Order with(ExtendedTerms terms) {
         return new Order(
                 instrumentId,

@@ -50,7 +50,7 @@ public record RejectionText(
                 say.apply(
                         "it was sequenced at %s, and its deadline was %s",
                         nanos -> Instant.ofEpochSecond(0, nanos).toString());
-            case InvalidPrice ->
+            case InvalidPrice, InvalidTriggerPrice ->
                 say.apply(
                         rejection.detail() == 0
                                 ? "the price is %s, and must be a positive multiple of %s"
@@ -70,8 +70,8 @@ public record RejectionText(
             case WouldNotReduce -> say.apply("the quantity is %s, and %s is left to reduce", quantity);
             case PositionLimit, OpenInterestLimit -> say.apply("it would make %s, and the most is %s", quantity);
             case WouldTake -> say.apply("the price is %s, and the other side's best is %s", price);
-            case WouldTrigger -> say.apply("the price is at %s, which reaches the trigger of %s", price);
-            case TooManyStops -> say.apply("%s are waiting, and the most is %s", Long::toString);
+            case WouldTrigger -> say.apply("the trigger of %s has been reached already, by a price of %s", price);
+            case TooManyStops -> say.apply("%s would be waiting on this book, and the most is %s", Long::toString);
             case DuplicateTag -> say.apply("order %s of session %s has it", Long::toString);
             case StaleAmendment -> say.apply("it was to follow amendment %s, but there have been %s", Long::toString);
             case MarginStepTooLarge ->

@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.util.Optional;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Liquidity;
@@ -74,6 +75,18 @@ public sealed interface Response {
     record OrderCancelled(Header header, long orderRef, long quantity, CancelReason reason) implements Response {}
 
     record OrderReplaced(Header header, long orderRef, long price, long quantity, long openQuantity, boolean keptPlace)
+            implements Response {}
+
+    /** The outcome of replacing an order that waits for its trigger. A market order has the price 0. */
+    record StopReplaced(Header header, long orderRef, long price, long quantity, long triggerPrice)
+            implements Response {}
+
+    /**
+     * A stop goes to the book with this limit and quantity. A reduce-only one may have been cut to its position.
+     *
+     * @param refusal the check that it has failed, in which case its cancellation follows
+     */
+    record OrderTriggered(Header header, long orderRef, long price, long quantity, Optional<RejectReason> refusal)
             implements Response {}
 
     /** @param unfinished more orders remain than one record cancels; they can trade until their own cancellations come */

@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.util.Optional;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.DoneDecoder;
@@ -15,9 +16,11 @@ import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.PositionChangedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.StatementStartDecoder;
+import meridian.protocol.sbe.StopReplacedDecoder;
 import org.agrona.DirectBuffer;
 
 /** Turns the bytes of a response into a {@link Response}. */
@@ -68,7 +71,11 @@ public final class Responses {
                         fields.side(),
                         fields.price(),
                         fields.quantity(),
-                        new ExtendedTerms(fields.tag(), fields.quoteAmount()));
+                        new ExtendedTerms(
+                                fields.tag(),
+                                fields.quoteAmount(),
+                                new Trigger(fields.triggerKind(), fields.triggerSource(), fields.triggerPrice()),
+                                fields.pairedWith()));
             }
             case DoneForOrderDecoder.TEMPLATE_ID -> {
                 var fields = new DoneForOrderDecoder().wrapAndApplyHeader(message, offset, sbe);
@@ -104,6 +111,20 @@ public final class Responses {
                         fields.quantity(),
                         fields.openQuantity(),
                         fields.keptPlace() == Flag.Yes);
+            }
+            case StopReplacedDecoder.TEMPLATE_ID -> {
+                var fields = new StopReplacedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.StopReplaced(
+                        header, fields.orderRef(), fields.price(), fields.quantity(), fields.triggerPrice());
+            }
+            case OrderTriggeredDecoder.TEMPLATE_ID -> {
+                var fields = new OrderTriggeredDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.OrderTriggered(
+                        header,
+                        fields.orderRef(),
+                        fields.price(),
+                        fields.quantity(),
+                        fields.refusalRaw() == 0 ? Optional.empty() : Optional.of(fields.refusal()));
             }
             case MassCancelledDecoder.TEMPLATE_ID -> {
                 var fields = new MassCancelledDecoder().wrapAndApplyHeader(message, offset, sbe);

@@ -14,6 +14,7 @@ import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
+import meridian.protocol.sbe.ReplaceStopEncoder;
 
 /**
  * A trader's session, for any thread. Each request is sent at once, in order, and executes exactly once however many
@@ -68,7 +69,7 @@ public final class TraderClient implements AutoCloseable {
 
     /**
      * @param quantity the new total, fills included
-     * @return {@code OrderReplaced}, or {@code OrderCancelled} if that much had been filled already
+     * @return {@code OrderReplaced}, or {@code OrderCancelled} if that much had been filled already, or {@code StopReplaced} if it waits
      */
     public CompletableFuture<Response> replace(long orderRef, long price, long quantity) {
         return session.call(
@@ -78,6 +79,22 @@ public final class TraderClient implements AutoCloseable {
                         .orderRef(orderRef)
                         .price(price)
                         .quantity(quantity));
+    }
+
+    /** For an order that still waits. A market order's price is 0, and a trigger of 0 is not allowed. */
+    public CompletableFuture<Response.StopReplaced> replaceStop(
+            long orderRef, long price, long quantity, long triggerPrice) {
+        if (triggerPrice == 0) {
+            throw new IllegalArgumentException("a trigger cannot be 0");
+        }
+        return session.call(
+                Response.StopReplaced.class,
+                buffer -> new ReplaceStopEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .orderRef(orderRef)
+                        .price(price)
+                        .quantity(quantity)
+                        .triggerPrice(triggerPrice));
     }
 
     /** @param instrumentId 0 for all */

@@ -134,6 +134,7 @@ public final class Core extends ExchangeView implements RecordHandler {
             passOver(kind, writerId);
         } else {
             dispatch(kind, writerId);
+            trading.followUps().afterRecord();
         }
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();

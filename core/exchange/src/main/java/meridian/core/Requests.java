@@ -52,6 +52,7 @@ import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
@@ -272,6 +273,12 @@ final class Requests {
                 ReplaceOrderDecoder.BLOCK_LENGTH,
                 traders,
                 id -> entry.onReplace(ticket, id, replace));
+        ReplaceStopDecoder stop = input.bind(new ReplaceStopDecoder()::wrap);
+        route(
+                ReplaceStopDecoder.TEMPLATE_ID,
+                ReplaceStopDecoder.BLOCK_LENGTH,
+                traders,
+                id -> entry.onReplace(ticket, id, replace, stop.triggerPrice()));
         routeExtended(
                 MassCancelDecoder.TEMPLATE_ID,
                 MassCancelDecoder.wholeAccountEncodingOffset(),

@@ -115,6 +115,7 @@ public final class Markets {
             return RejectReason.StaleIndex;
         }
         instrument.setStatus(request.status());
+        state.stopQueues.lookAt(instrument);
         distrusted.onChange(instrument);
         feed.updated(instrument);
         return null;

@@ -25,6 +25,9 @@ public final class Footprint extends DenseTable {
     /** Its row, and its places in the index, the queue and the list of free rows. */
     private static final long TAG_BYTES = 160;
 
+    /** Its trigger, its count, both records of a pair, and their indexes. */
+    private static final long STOP_BYTES = 320;
+
     private static final long ACCOUNT_ID_BYTES = 168;
     private static final long SESSION_ID_BYTES = 256;
 
@@ -42,6 +45,7 @@ public final class Footprint extends DenseTable {
     private static final Column MOST_ORDERS = LAYOUT.unsigned("mostOrders", Integer.SIZE);
     private static final Column MOST_HOLDINGS = LAYOUT.unsigned("mostHoldings", Integer.SIZE);
     private static final Column MOST_TAGS = LAYOUT.unsigned("mostTags", Integer.SIZE);
+    private static final Column MOST_WAITING = LAYOUT.unsigned("mostWaiting", Integer.SIZE);
     private static final Column ASSETS = LAYOUT.unsigned("assets", Short.SIZE);
     private static final Column PERPETUALS = LAYOUT.unsigned("perpetuals", Short.SIZE);
 
@@ -55,6 +59,7 @@ public final class Footprint extends DenseTable {
         super(state.store, LAYOUT);
         this.state = state;
         insert(ROW);
+        state.passing.add(this, MOST_WAITING);
     }
 
     public void onAnnouncement() {
@@ -79,7 +84,7 @@ public final class Footprint extends DenseTable {
     public boolean fitsOrder(boolean largeAccount, boolean mayRest, boolean newHolding) {
         long more = (mayRest && state.openOrders.count() >= mostOrders ? ORDER_BYTES : 0)
                 + (newHolding && holdings() >= mostHoldings ? HOLDING_BYTES : 0);
-        return more == 0 || bytes() + more <= room() * (largeAccount ? 14 : 15) / 16;
+        return fitsForTrader(largeAccount, more);
     }
 
     /** For an order that has its position, and is not yet on the book. */
@@ -90,6 +95,22 @@ public final class Footprint extends DenseTable {
         if (holdings() >= mostHoldings) {
             raise(MOST_HOLDINGS, holdings() + (mayBringBalance ? 1 : 0));
         }
+    }
+
+    public boolean fitsStop(boolean largeAccount) {
+        long more = (state.openOrders.count() >= mostOrders ? ORDER_BYTES : 0)
+                + (state.stops.count() >= get(ROW, MOST_WAITING) ? STOP_BYTES : 0);
+        return fitsForTrader(largeAccount, more);
+    }
+
+    /** For one that is not yet waiting. */
+    public void countStop() {
+        raise(MOST_ORDERS, state.openOrders.count() + 1);
+        raise(MOST_WAITING, state.stops.count() + 1);
+    }
+
+    private boolean fitsForTrader(boolean largeAccount, long more) {
+        return more == 0 || bytes() + more <= room() * (largeAccount ? 14 : 15) / 16;
     }
 
     /** For the end of each record. */
@@ -169,6 +190,7 @@ public final class Footprint extends DenseTable {
                 + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
                 + TRANSFER_BYTES * ((long) state.transfers.highestRow() + state.similarTransfers.highestRow())
                 + TAG_BYTES * get(ROW, MOST_TAGS)
+                + STOP_BYTES * get(ROW, MOST_WAITING)
                 + ACCOUNT_BYTES * accounts
                 + SLAB_BYTES * slabs
                 + ACCOUNT_ID_BYTES * state.accounts.highestRow()

@@ -1,6 +1,7 @@
 package meridian.core.state;
 
 import static meridian.core.state.Instruments.*;
+import static meridian.core.state.Instruments.LAST_TRADE;
 
 import java.math.BigInteger;
 import meridian.core.rules.RuleVersions;
@@ -297,6 +298,7 @@ public final class Instrument extends Cursor {
 
     public void setStatus(InstrumentStatus status) {
         set(STATUS, status.value());
+        table.onNewStatus(this);
         refresh();
     }
 
@@ -337,6 +339,15 @@ public final class Instrument extends Cursor {
             set(REFERENCE_PRICE, price);
             refresh();
         }
+    }
+
+    /** Is 0 until the book has traded under cluster version 4. */
+    public long lastTrade() {
+        return get(LAST_TRADE);
+    }
+
+    public void setLastTrade(long price) {
+        hashIn(weighedAdd(LAST_TRADE, price - lastTrade()));
     }
 
     public long indexPrice() {

@@ -2,6 +2,8 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
+import java.util.BitSet;
+import java.util.stream.Stream;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -16,7 +18,7 @@ public final class Instruments extends DenseTable {
     public static final int MAX_ID = 1023;
 
     static final int WIDTH = 32;
-    static final Layout LAYOUT = new Layout("instrument", WIDTH).reserve(2, 3);
+    static final Layout LAYOUT = new Layout("instrument", WIDTH).reserve(2, 3, 4);
 
     // The listing, of which only the highest price, quantity and open interest can change.
     static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
@@ -55,6 +57,7 @@ public final class Instruments extends DenseTable {
     static final Column SUSPECT_PRICE = LAYOUT.unsigned("suspectPrice", Layout.AMOUNT_BITS);
     static final Column FUNDING_INDEX = LAYOUT.number("fundingIndex");
     static final Column OPEN_INTEREST = LAYOUT.inWord(3).number("openInterest");
+    static final Column LAST_TRADE = LAYOUT.inWord(4).number("lastTradePrice");
     static final Column SETTLED_ACCOUNTS = LAYOUT.unsigned("settledAccounts", Layout.ID_BITS);
     static final Column WOUND_UP = LAYOUT.unsigned("woundUp", Layout.FLAG_BITS);
 
@@ -66,6 +69,8 @@ public final class Instruments extends DenseTable {
     final Pricing pricing;
 
     private final Instrument[] byId = new Instrument[MAX_ID + 1];
+    private final BitSet[] byStatus =
+            Stream.generate(BitSet::new).limit(InstrumentStatus.values().length).toArray(BitSet[]::new);
     private final BookSide[] sides = new BookSide[2 * byId.length];
 
     Instruments(Store store, Assets assets, Pricing pricing) {
@@ -79,6 +84,17 @@ public final class Instruments extends DenseTable {
         Instrument instrument = id >= 0 && id <= MAX_ID ? byId[id] : null;
         invariant(instrument == null ? !exists(id) : instrument.checked().id() == id, "an instrument has its cursor");
         return instrument;
+    }
+
+    /** The lowest ID, from this one on, of an instrument with that status, or 0. */
+    public int next(InstrumentStatus status, int fromId) {
+        return Math.max(0, byStatus[status.ordinal()].nextSetBit(fromId));
+    }
+
+    void onNewStatus(Instrument instrument) {
+        for (int status = 0; status < byStatus.length; status++) {
+            byStatus[status].set(instrument.id(), status == instrument.status().ordinal());
+        }
     }
 
     /** For reading ahead: null unless it is listed, and otherwise unchecked. */
@@ -158,6 +174,7 @@ public final class Instruments extends DenseTable {
     @Override
     protected void derive(int id) {
         byId[id] = new Instrument(this, id);
+        onNewStatus(byId[id]);
         sides[2 * id] = byId[id].side(Side.Buy);
         sides[2 * id + 1] = byId[id].side(Side.Sell);
     }

@@ -53,9 +53,7 @@ public final class OpenOrders {
         if (ticket.account.hasRings()) {
             bySession.add(ticket.account, order);
         }
-        if (order.isReduceOnly()) {
-            reduceOnly.add(ticket.account, order);
-        }
+        addIfReducing(ticket);
         if (order.display() != 0) {
             addIceberg(ticket.instrument(), order.row());
         }
@@ -65,13 +63,24 @@ public final class OpenOrders {
         }
     }
 
+    void addIfReducing(Ticket ticket) {
+        if (isReducing(ticket.order)) {
+            reduceOnly.add(ticket.account, ticket.order);
+        }
+    }
+
+    /** Whether it can be trimmed. A released stop joins that ring out of turn, which does no harm: a {@link Selection} sorts it. */
+    private static boolean isReducing(Order order) {
+        return order.isReduceOnly() && order.mayRest() && !order.isWaiting();
+    }
+
     void remove(Ticket ticket) {
         Order order = ticket.order;
         index.remove(ticket.account, key(order), order.instrument(), order.row());
         if (ticket.account.hasRings()) {
             bySession.remove(ticket.account, order);
         }
-        if (order.isReduceOnly()) {
+        if (isReducing(order)) {
             reduceOnly.remove(ticket.account, order);
         }
         if (order.display() != 0) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import meridian.core.store.Column;
 import meridian.core.store.Cursor;
 import meridian.core.store.Layout;
+import meridian.core.store.Records;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -172,7 +173,7 @@ public final class Order extends Cursor {
         this.display = display;
     }
 
-    /** Whether it has ever rested. */
+    /** Whether it has ever rested or waited. */
     public boolean hasRow() {
         return hasRow;
     }
@@ -193,6 +194,19 @@ public final class Order extends Cursor {
 
     public boolean has(OrderAttribute attribute) {
         return (attributes & attribute.bit) != 0;
+    }
+
+    /** Whether it is a stop that has yet to be released. It then holds nothing, and is on no level. */
+    public boolean isWaiting() {
+        return attributes != 0 && has(table.stops);
+    }
+
+    public boolean mayRest() {
+        return timeInForce() == TimeInForce.GoodTillCancel || timeInForce() == TimeInForce.PostOnly;
+    }
+
+    Orders table() {
+        return table;
     }
 
     int attributes() {
@@ -393,6 +407,10 @@ public final class Order extends Cursor {
 
     int level() {
         return level;
+    }
+
+    static boolean isOnALevel(Records orders, int row) {
+        return (orders.get(row, HIGH_LEVEL) | orders.get(row, LOW_LEVEL)) != 0;
     }
 
     /** For reading ahead. */

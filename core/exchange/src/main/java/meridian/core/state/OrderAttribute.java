@@ -68,6 +68,12 @@ public abstract class OrderAttribute extends KeyedTable {
         order.setAttributes(order.attributes() & ~bit);
     }
 
+    /** The same for an order that is not in hand. */
+    protected final void detach(Orders orders, int order) {
+        erase(find(orders.key(order)));
+        orders.set(order, Order.ATTRIBUTES, orders.get(order, Order.ATTRIBUTES) & ~bit);
+    }
+
     /** Removes a record that no open order claims. */
     protected final void erase(int row) {
         for (Column column : logical) {

@@ -1,6 +1,9 @@
 package meridian.core.state;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import meridian.core.store.Column;
 import meridian.core.store.Layout;
@@ -11,7 +14,10 @@ import meridian.protocol.sbe.Side;
 
 /** The table of {@link Order}s. */
 public final class Orders extends PooledTable {
-    /** The queues in the order of books, sides and prices. */
+    /** Enough for a million records a second over a century. */
+    private static final int WAITING_ID_BITS = 52;
+
+    /** For each book, its queues in the order of sides and prices, and then its waiting orders by ID. */
     private static final RowOrder BY_PRIORITY = new RowOrder() {
         @Override
         public long rank(Records orders, int row) {
@@ -20,8 +26,11 @@ public final class Orders extends PooledTable {
             }
             long sells = orders.get(row, Order.SELLS);
             long price = orders.get(row, Order.PRICE);
-            long side = 2 * orders.get(row, Order.INSTRUMENT) + sells;
-            return side << Layout.AMOUNT_BITS | (sells == 1 ? price : Order.PRICE.ones() - price);
+            long book = orders.get(row, Order.INSTRUMENT) << (WAITING_ID_BITS + 1);
+            if (!Order.isOnALevel(orders, row)) {
+                return book | (1L << WAITING_ID_BITS) | orders.key(row);
+            }
+            return book | sells << Layout.AMOUNT_BITS | (sells == 1 ? price : Order.PRICE.ones() - price);
         }
 
         @Override
@@ -31,6 +40,7 @@ public final class Orders extends PooledTable {
     };
 
     final OrderAttributes attributes;
+    final Stops stops;
 
     private final State state;
     private Ticket restored;
@@ -38,6 +48,7 @@ public final class Orders extends PooledTable {
     Orders(State state) {
         super(state.store, Order.LAYOUT);
         this.state = state;
+        this.stops = state.stops;
         this.attributes = state.orderAttributes;
     }
 
@@ -77,7 +88,9 @@ public final class Orders extends PooledTable {
         set(row, Order.USES_SECOND_LINE, is(row, Order.DISPLAY) || is(row, Order.FILLED) || is(row, Order.ATTRIBUTES));
         restored.restore(row);
         attributes.onPlaced(restored.order);
-        state.books.enqueue(restored.side(), restored.order);
+        if (!restored.order.isWaiting()) {
+            state.books.enqueue(restored.side(), restored.order);
+        }
     }
 
     /** A snapshot has each book's orders together and in priority, but {@link OpenOrders} needs them oldest first. */
@@ -104,11 +117,16 @@ public final class Orders extends PooledTable {
 
     @Override
     public void forEach(IntConsumer visitor) {
+        Map<Integer, List<Integer>> waiting = new TreeMap<>();
+        stops.forEach(stop -> waiting.computeIfAbsent(
+                        getInt(check(stops.orderRow(stop)), Order.INSTRUMENT), book -> new ArrayList<>())
+                .add(stops.orderRow(stop)));
         state.instruments.forEach(id -> {
             for (Side side : List.of(Side.Buy, Side.Sell)) {
                 state.books.forEachOrder(
                         state.instruments.listed(id), side, 0, Integer.MAX_VALUE, order -> visitor.accept(order.row()));
             }
+            waiting.getOrDefault(id, List.of()).forEach(visitor::accept);
         });
     }
 }

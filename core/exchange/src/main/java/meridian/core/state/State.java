@@ -40,7 +40,10 @@ public final class State {
     public final Positions positions = store.add(new Positions(store, accounts, holdings));
     final Levels levels = store.add(new Levels(store));
     final OrderAttributes orderAttributes = new OrderAttributes();
+    public final StopQueues stopQueues = store.add(new StopQueues(store));
     // Each OrderAttribute comes here, before the orders.
+    public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues));
+    public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
     public final Orders orders = store.add(new Orders(this));
     public final Tags tags = store.add(new Tags(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
@@ -64,6 +67,7 @@ public final class State {
 
     public State(ClusterVersions known) {
         version = store.add(new Version(store, known, passing));
+        passing.add(instruments, Instruments.LAST_TRADE);
         rejectedRecords = store.add(new RejectedRecords(store));
     }
 }

@@ -81,7 +81,19 @@ public final class Ticket {
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
     public void create(long price) {
         addHolding();
+        createWaiting(price);
+    }
+
+    /** The same for an order that needs no holding yet. */
+    public void createWaiting(long price) {
         order.create(state.venue.sequence(), account.id(), instrument.id(), side.side(), price);
+    }
+
+    /** Makes an incoming order of a waiting one. */
+    public void endWait() {
+        addHolding();
+        state.stops.endWait(order);
+        state.openOrders.addIfReducing(this);
     }
 
     /** Makes an order of the venue's own for an account, which reserves nothing. The account's main session hears of it. */
@@ -107,11 +119,13 @@ public final class Ticket {
         if (order.tag() != Table.NONE) {
             state.tags.end(order);
         }
+        if (order.hasRow()) {
+            state.openOrders.remove(this);
+        }
         if (order.hasAttributes()) {
             state.orderAttributes.onFinished(order);
         }
         if (order.hasRow()) {
-            state.openOrders.remove(this);
             order.remove();
         }
         if (instrument.isPerpetual()) {
@@ -126,7 +140,9 @@ public final class Ticket {
         order.pickUp(row);
         invariant(account.find(order.account()), "an order has an account");
         prepare(sideOfOrder());
-        addHolding();
+        if (!order.isWaiting()) {
+            addHolding();
+        }
     }
 
     private BookSide sideOfOrder() {

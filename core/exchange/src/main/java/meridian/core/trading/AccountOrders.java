@@ -46,7 +46,10 @@ public final class AccountOrders {
         }
         long price = request.price() == 0 ? named.order.price() : request.price();
         long total = request.quantity() == 0 ? named.order.filled() + named.order.open() : request.quantity();
-        return answer(sender, clientOrderId, entry.replace(named, idForOwner(sender, clientOrderId), price, total));
+        return answer(
+                sender,
+                clientOrderId,
+                entry.replace(named, idForOwner(sender, clientOrderId), price, total, request.triggerPrice()));
     }
 
     private RejectReason pickUp(Ticket sender, int sessionId, long orderRef, int instrumentId) {

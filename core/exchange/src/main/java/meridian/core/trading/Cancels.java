@@ -8,6 +8,7 @@ import meridian.core.state.Books;
 import meridian.core.state.Instrument;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
+import meridian.core.state.Pairs;
 import meridian.core.state.Position;
 import meridian.core.state.Selection;
 import meridian.core.state.State;
@@ -26,6 +27,7 @@ public final class Cancels {
     private static final Predicate<Order> EVERY_ORDER = order -> true;
 
     private final OpenOrders openOrders;
+    private final Pairs pairs;
     private final Books books;
     private final Tags tags;
     private final Risk risk;
@@ -35,6 +37,7 @@ public final class Cancels {
 
     Cancels(State state, Risk risk, Output output) {
         this.openOrders = state.openOrders;
+        this.pairs = state.pairs;
         this.books = state.books;
         this.tags = state.tags;
         this.risk = risk;
@@ -82,9 +85,23 @@ public final class Cancels {
     /** Reduce-only orders may rest only while all the orders on their side together could do no more than close. */
     void trim(Account account, Position position, BookSide side, CancelReason reason) {
         if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
-            openOrders.selectReduceOnly(account, side.instrument.id(), selection.of(EVERY_ORDER));
-            cancelSelection(reason);
+            reduceOnly(account, side, reason);
         }
+    }
+
+    /** For a side on which the account has such orders. */
+    void reduceOnly(Account account, BookSide side, CancelReason reason) {
+        openOrders.selectReduceOnly(account, side.instrument.id(), selection.of(EVERY_ORDER));
+        cancelSelection(reason);
+    }
+
+    /** Cancels the other of a pair, and returns whether there was one. */
+    boolean partnerOf(Order order) {
+        boolean paired = order.has(pairs);
+        if (paired) {
+            cancel(pairs.part(order), CancelReason.PairedOrder);
+        }
+        return paired;
     }
 
     /** Cancels any open order, unasked by its session. */
@@ -101,7 +118,14 @@ public final class Cancels {
         if (ticket.order.isResting()) {
             withdraw(ticket, ticket.order.shown());
         }
-        risk.setOpen(ticket, 0);
+        if (ticket.order.isWaiting()) {
+            ticket.order.setOpen(0);
+        } else {
+            risk.setOpen(ticket, 0);
+        }
+        if (ticket.order.hasAttributes() && reason == CancelReason.Requested) {
+            partnerOf(ticket.order);
+        }
         ticket.finish();
     }
 

@@ -4,12 +4,12 @@ import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
+import meridian.core.state.Version;
 import meridian.core.wire.OrderRequest;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.TriggerKind;
-import meridian.protocol.sbe.TriggerSource;
 
 /** Takes an {@code ExtendedOrder}, so that a {@code NewOrder} pays nothing for the terms that it lacks. */
 public final class ExtendedEntry {
@@ -17,6 +17,8 @@ public final class ExtendedEntry {
     private final OrderEntry entry;
     private final Tagging tagging;
     private final BuysByAmount buysByAmount;
+    private final Pairing pairing;
+    private final Version version;
     private final Matching matching;
     private final Responses responses;
 
@@ -25,6 +27,8 @@ public final class ExtendedEntry {
         this.entry = entry;
         this.tagging = new Tagging(state, responses.breach);
         this.buysByAmount = new BuysByAmount(state, entry, risk, matching, responses.breach);
+        this.pairing = new Pairing(state);
+        this.version = state.version;
         this.matching = matching;
         this.responses = responses;
     }
@@ -39,18 +43,31 @@ public final class ExtendedEntry {
         if (refusal == null) {
             refusal = checkFields(instrument, plain, request);
         }
+        boolean waits = request.triggerKind() != TriggerKind.None;
+        if (refusal == null && (waits || request.pairedWith() != 0) && version.isRollingBack()) {
+            refusal = RejectReason.FeatureNotActive;
+        }
+        if (refusal == null && request.pairedWith() != 0) {
+            refusal = pairing.check(ticket, request);
+        }
         if (refusal != null) {
             return refusal;
         }
         boolean byAmount = request.quoteAmount() != 0;
         refusal = byAmount
                 ? buysByAmount.open(ticket, clientOrderId, instrument, request)
-                : entry.open(ticket, clientOrderId, instrument, plain);
+                : waits
+                        ? entry.stops.open(ticket, clientOrderId, instrument, request)
+                        : entry.open(ticket, clientOrderId, instrument, plain);
         if (refusal != null) {
             return refusal;
         }
         accept(ticket, request);
-        matching.match(ticket);
+        if (waits) {
+            ticket.order.save(); // With its tag.
+        } else {
+            matching.match(ticket);
+        }
         if (byAmount) {
             buysByAmount.chargeWalk(ticket);
         }
@@ -59,6 +76,9 @@ public final class ExtendedEntry {
 
     private void accept(Ticket ticket, ExtendedOrderDecoder request) {
         tagging.attach(ticket.order, request.orderType());
+        if (request.pairedWith() != 0) {
+            pairing.join(ticket.order);
+        }
         responses.accepted(ticket, request);
     }
 
@@ -69,9 +89,7 @@ public final class ExtendedEntry {
         }
         boolean valid = request.quoteAmount() != 0
                 ? BuysByAmount.isValid(instrument, request)
-                : request.triggerKind() == TriggerKind.None
-                        && request.triggerSource() == TriggerSource.Mark
-                        && (request.triggerPrice() | request.pairedWith() | request.expiresAt()) == 0;
+                : StopEntry.hasValidTrigger(request) && request.expiresAt() == 0;
         return valid ? refusal : RejectReason.InvalidField;
     }
 }

@@ -4,20 +4,25 @@ import meridian.core.state.FollowUpTurns;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.State;
+import meridian.core.state.StopQueues;
 import meridian.core.state.Venue;
 
 /** Does the books' follow-up work in bounded pieces, and in turn, so that other requests come between them. */
 public final class FollowUps {
-    /** However many witnesses ask, rounds come no closer than this. That bounds their share of the core, and of all that reads its output. */
-    private static final long PROCEED_INTERVAL_NANOS = 2_000_000;
-
     static final int WORK_OF_A_CANCEL = 1;
     static final int WORK_OF_A_MEETING = 10;
 
     private static final int WORK_PER_STEP = 1_000;
     private static final int WORK_PER_ROUND = 5_000;
 
+    /** Several times what the work takes. That bounds its share of the core and of all that reads its output, however many witnesses ask. */
+    private static final long NANOS_PER_WORK = 400;
+
+    private static final long AHEAD_FOR_A_ROUND_NANOS = 2_000_000;
+    private static final long AHEAD_FOR_A_FIRST_STEP_NANOS = 10_000_000;
+
     private final Venue venue;
+    private final StopQueues stopQueues;
     private final Instruments instruments;
     private final FollowUpTurns turns;
     private final FollowUp[] kinds;
@@ -26,6 +31,7 @@ public final class FollowUps {
     FollowUps(State state, FollowUp... kinds) {
         this.venue = state.venue;
         this.instruments = state.instruments;
+        this.stopQueues = state.stopQueues;
         this.turns = state.followUpTurns;
         this.kinds = kinds.clone();
     }
@@ -35,10 +41,23 @@ public final class FollowUps {
     }
 
     public void onProceed() {
-        if (venue.nowNanos() - turns.lastProceedingNanos() >= PROCEED_INTERVAL_NANOS && isAnyDue()) {
-            turns.setLastProceedingNanos(venue.nowNanos());
+        if (turns.pacedNanos() - venue.nowNanos() < AHEAD_FOR_A_ROUND_NANOS) {
             round();
         }
+        leaveTheRest();
+    }
+
+    /** For the end of each record, so that a few stops are released before anybody can act on the price that triggered them. */
+    public void afterRecord() {
+        int book = stopQueues.takeNewlyTriggered();
+        if (book != 0 && turns.pacedNanos() - venue.nowNanos() < AHEAD_FOR_A_FIRST_STEP_NANOS) {
+            step(instruments.listed(book));
+        }
+    }
+
+    /** For a record that has had its round. */
+    void leaveTheRest() {
+        stopQueues.takeNewlyTriggered();
     }
 
     void round() {
@@ -49,10 +68,13 @@ public final class FollowUps {
     }
 
     /** Returns its work. */
-    int step(Instrument book) {
+    private int step(Instrument book) {
         int work = 0;
         for (FollowUp kind; work < WORK_PER_STEP && (kind = firstDue(book)) != null; ) {
             work += kind.doNext(book);
+        }
+        if (work > 0) {
+            turns.setPacedNanos(Math.max(turns.pacedNanos(), venue.nowNanos()) + work * NANOS_PER_WORK);
         }
         return work;
     }

@@ -9,6 +9,7 @@ import meridian.core.state.Instruments;
 import meridian.core.state.Pricing;
 import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.state.StopQueues;
 import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -31,6 +32,7 @@ public final class IndexPrices {
     private final Instruments instruments;
     private final Pricing pricing;
     private final FeedPrices feedPrices;
+    private final StopQueues stopQueues;
     private final MarkPrices marks;
     private final Feed feed;
 
@@ -41,6 +43,7 @@ public final class IndexPrices {
         this.instruments = state.instruments;
         this.pricing = state.pricing;
         this.feedPrices = state.feedPrices;
+        this.stopQueues = state.stopQueues;
         this.marks = marks;
         this.feed = feed;
     }
@@ -196,6 +199,7 @@ public final class IndexPrices {
             instrument.setReferencePrice(index);
         }
         feed.updated(instrument);
+        stopQueues.lookAt(instrument);
         distrusted.onChange(instrument);
     }
 }

@@ -8,6 +8,7 @@ import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.Prefetch;
 import meridian.core.state.State;
+import meridian.core.state.StopQueues;
 import meridian.core.state.SweepQuotas;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
@@ -42,9 +43,13 @@ final class Matching {
 
     private final Ticket resting;
     private final Prefetch prefetch;
+    private final StopQueues stopQueues;
 
     /** Of the last sweep. */
     private int meetings;
+
+    private boolean releasing;
+    private boolean keepsLastTrade;
 
     Matching(State state, Settlement settlement, Cancels cancels, Feed feed) {
         this.venue = state.venue;
@@ -57,6 +62,8 @@ final class Matching {
 
         this.resting = new Ticket(state);
         this.prefetch = state.prefetch;
+        this.stopQueues = state.stopQueues;
+        state.version.follow(() -> keepsLastTrade = state.version.active() >= 4);
     }
 
     static boolean mayRest(TimeInForce timeInForce) {
@@ -80,8 +87,17 @@ final class Matching {
         }
     }
 
+    /** Returns its meetings. It is never cut short, since follow-up work has a pace of its own. */
+    int matchReleased(Ticket stop) {
+        meetings = 0;
+        releasing = true;
+        match(stop);
+        releasing = false;
+        return meetings;
+    }
+
     boolean cutsShort(int account) {
-        return sweepQuotas.cutsShort(account);
+        return !releasing && sweepQuotas.cutsShort(account);
     }
 
     static int mostMeetings(boolean cutShort) {
@@ -182,8 +198,22 @@ final class Matching {
             settlement.settle(resting, Liquidity.Maker, instrument.makerFeeBps());
             settlement.settle(incoming, Liquidity.Taker, instrument.takerFeeBps());
         }
+        afterExecution(resting, incoming, resting.order.price());
+    }
+
+    /** Once both sides have been settled. */
+    void afterExecution(Ticket maker, Ticket taker, long price) {
+        Instrument instrument = maker.instrument();
+        if (maker.order.hasAttributes() || taker.order.hasAttributes()) {
+            cancels.partnerOf(maker.order);
+            cancels.partnerOf(taker.order);
+        }
         if (!instrument.isPerpetual() && !instrument.hasLiveIndex(venue.nowNanos())) {
-            instrument.setReferencePrice(resting.order.price());
+            instrument.setReferencePrice(price);
+        }
+        if (keepsLastTrade) {
+            instrument.setLastTrade(price);
+            stopQueues.lookAt(instrument);
         }
     }
 

@@ -31,6 +31,8 @@ public final class OrderEntry {
 
     private static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
 
+    final StopEntry stops;
+
     private final Venue venue;
     private final Instruments instruments;
     private final OpenOrders openOrders;
@@ -55,6 +57,7 @@ public final class OrderEntry {
         this.cancels = cancels;
         this.responses = responses;
         this.breach = responses.breach;
+        this.stops = new StopEntry(state, this, risk, responses);
     }
 
     /** As for a replace, the ticket holds only the sender's session and account so far. */
@@ -108,17 +111,25 @@ public final class OrderEntry {
     }
 
     public RejectReason onReplace(Ticket ticket, long clientOrderId, ReplaceRequest request) {
+        return onReplace(ticket, clientOrderId, request, 0);
+    }
+
+    /** @param trigger a waiting order's new one, or 0 */
+    public RejectReason onReplace(Ticket ticket, long clientOrderId, ReplaceRequest request, long trigger) {
         if (isLate(ticket, request.deadline())) {
             return tooLate(request.deadline());
         }
         return ticket.pickUpOwn(request.orderRef())
-                ? replace(ticket, clientOrderId, request.price(), request.quantity())
+                ? replace(ticket, clientOrderId, request.price(), request.quantity(), trigger)
                 : RejectReason.UnknownOrder;
     }
 
     /** For an order that has been picked up. */
-    RejectReason replace(Ticket ticket, long clientOrderId, long price, long total) {
+    RejectReason replace(Ticket ticket, long clientOrderId, long price, long total, long trigger) {
         Order order = ticket.order;
+        if (order.isWaiting() || trigger != 0) {
+            return stops.replace(ticket, clientOrderId, price, total, trigger);
+        }
 
         RejectReason refusal = checkReplacement(ticket.side(), order, price, total);
         if (refusal != null) {
@@ -182,7 +193,7 @@ public final class OrderEntry {
     }
 
     /** A closing order stays near the mark, so that any healthy account can afford it. */
-    private static long marketPrice(Ticket ticket, long quantity) {
+    static long marketPrice(Ticket ticket, long quantity) {
         Instrument instrument = ticket.instrument();
         BookSide side = ticket.side();
         return instrument.isPerpetual() && Risk.isClosing(ticket.position, side, quantity)
@@ -191,7 +202,7 @@ public final class OrderEntry {
     }
 
     /** The price that a market order would meet first, or the reference price if it would meet none. */
-    private static long firstPrice(BookSide side, long limit) {
+    static long firstPrice(BookSide side, long limit) {
         return side.crosses(limit) ? side.opposite().bestPrice() : side.instrument.referencePrice();
     }
 
@@ -259,18 +270,24 @@ public final class OrderEntry {
         return cutShort && fillOrKill.meetings() == most ? RejectReason.RateLimit : RejectReason.WouldNotFill;
     }
 
-    private RejectReason checkRoom(Account account, Instrument instrument, boolean reduceOnly) {
+    RejectReason checkRoom(Account account, Instrument instrument, boolean reduceOnly) {
         if (account.openOrders() >= account.maxOpenOrders()) {
             return breach.of(RejectReason.TooManyOpenOrders, account.maxOpenOrders(), account.openOrders() + 1L);
         }
         if (!risk.mayRestAnother(account)) {
             return breach.of(RejectReason.TooManyOpenOrders, MassCancels.ORDERS_PER_RECORD, account.openOrders() + 1L);
         }
-        if (reduceOnly && openOrders.selectReduceOnly(account, instrument.id(), null) >= MAX_REDUCE_ONLY) {
-            return breach.of(RejectReason.TooManyOpenOrders, MAX_REDUCE_ONLY, MAX_REDUCE_ONLY + 1);
+        if (reduceOnly && checkRoomToReduce(account, instrument) != null) {
+            return RejectReason.TooManyOpenOrders;
         }
         int places = isLarge(account) ? venue.capacity() * 3 / 4 : venue.capacity();
         return openOrders.count() < places ? null : RejectReason.VenueFull;
+    }
+
+    RejectReason checkRoomToReduce(Account account, Instrument instrument) {
+        return openOrders.selectReduceOnly(account, instrument.id(), null) < MAX_REDUCE_ONLY
+                ? null
+                : breach.of(RejectReason.TooManyOpenOrders, MAX_REDUCE_ONLY, MAX_REDUCE_ONLY + 1);
     }
 
     /** Whether the account has that balance already is not asked, since that would cost a cache miss. */
@@ -278,7 +295,7 @@ public final class OrderEntry {
         return side.opposite().heldAsset() != Assets.MARGIN_ASSET;
     }
 
-    private static boolean isLarge(Account account) {
+    static boolean isLarge(Account account) {
         return account.openOrders() >= ORDERS_OF_A_LARGE_ACCOUNT;
     }
 
@@ -301,7 +318,7 @@ public final class OrderEntry {
                 : null;
     }
 
-    private RejectReason checkTerms(
+    RejectReason checkTerms(
             BookSide side, long price, long priceForMinimum, long quantity, boolean reduceOnly, boolean mayRest) {
         Instrument instrument = side.instrument;
         if (price <= 0 || price > instrument.maxPrice() || price % instrument.tickSize() != 0) {

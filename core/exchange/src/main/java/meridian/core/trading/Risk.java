@@ -41,13 +41,9 @@ final class Risk {
         BookSide side = ticket.side();
         Position position = ticket.position;
         boolean perpetual = side.instrument.isPerpetual();
-        if (!storage.disksAreAmple()) {
-            if (storage.diskLevel() == DiskLevel.Full) {
-                return RejectReason.DisksFull;
-            }
-            if (storage.diskLevel() == DiskLevel.Low && !(perpetual && isClosing(position, side, quantity))) {
-                return RejectReason.DisksLow;
-            }
+        RejectReason refusal = checkDisks(ticket, quantity);
+        if (refusal != null) {
+            return refusal;
         }
         if (!perpetual) {
             return checkFunds(ticket, hold + (1 - side.sells()) * side.instrument.slack());
@@ -61,6 +57,17 @@ final class Risk {
         return isClosing(position, side, quantity)
                 ? checkClosing(ticket, quantity, hold, mayRest)
                 : checkOpening(ticket, price, quantity, hold);
+    }
+
+    RejectReason checkDisks(Ticket ticket, long quantity) {
+        if (storage.disksAreAmple()) {
+            return null;
+        }
+        if (storage.diskLevel() == DiskLevel.Full) {
+            return RejectReason.DisksFull;
+        }
+        boolean closing = ticket.instrument().isPerpetual() && isClosing(ticket.position, ticket.side(), quantity);
+        return closing ? null : RejectReason.DisksLow;
     }
 
     /** Spot sells need no margin, so it could otherwise put orders back as fast as its liquidation cancels them. */

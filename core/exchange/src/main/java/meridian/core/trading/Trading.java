@@ -38,7 +38,10 @@ public record Trading(
                 massCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
                 new Liquidations(state, margin, cancels, massCancels, matching, deleveraging, shortfalls, updates),
-                new FollowUps(state),
+                new FollowUps(
+                        state,
+                        new StopReleases(state, entry, risk, matching, cancels, output.responses()),
+                        new StrandedStops(state, cancels)),
                 new Delisting(state, cancels, settlement),
                 updates,
                 new Cover(state, margin));
@@ -52,5 +55,6 @@ public record Trading(
         delisting.onTick();
         liquidations.onTick();
         cover.onTick();
+        followUps.leaveTheRest();
     }
 }

@@ -13,6 +13,8 @@ import meridian.core.state.Tags;
 import meridian.core.store.Table;
 import meridian.protocol.sbe.OrderStatus;
 import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 
 /** Finds and lists one account's orders. What does not exist is null. */
 public final class OwnOrders {
@@ -109,8 +111,8 @@ public final class OwnOrders {
                 order.orderRef(),
                 order.instrument(),
                 order.side(),
-                OrderStatus.Resting,
-                OrderType.Limit,
+                order.isWaiting() ? OrderStatus.Waiting : OrderStatus.Resting,
+                order.price() == 0 ? OrderType.Market : OrderType.Limit,
                 order.timeInForce(),
                 order.isReduceOnly(),
                 order.price(),
@@ -119,7 +121,21 @@ public final class OwnOrders {
                 order.filled(),
                 order.filledValue(),
                 order.display(),
-                OwnOrderView.Conditions.NONE,
+                conditions(),
                 state.tags.text(order.tag()));
+    }
+
+    private OwnOrderView.Conditions conditions() {
+        boolean waits = order.isWaiting();
+        return new OwnOrderView.Conditions(
+                waits ? state.stops.kind(order) : TriggerKind.None,
+                waits ? state.stops.source(order) : TriggerSource.Mark,
+                waits ? state.stops.trigger(order) : 0,
+                order.has(state.pairs)
+                        ? new Order(state.orders)
+                                .moveTo(state.pairs.partnerRow(order))
+                                .orderRef()
+                        : 0,
+                0);
     }
 }

@@ -25,10 +25,12 @@ import meridian.protocol.sbe.OrderAcceptedEncoder;
 import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
+import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.PositionChangedEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedEncoder;
 import meridian.protocol.sbe.StatementStartEncoder;
+import meridian.protocol.sbe.StopReplacedEncoder;
 
 /** What sessions are told. A client order ID other than 0 makes a response the outcome of that request. */
 public final class Responses {
@@ -45,6 +47,8 @@ public final class Responses {
     private final Outlet<LoggedInEncoder> loggedIn;
     private final Outlet<LoggedOutEncoder> loggedOut;
     private final Outlet<MassCancelledEncoder> massCancelled;
+    private final Outlet<OrderTriggeredEncoder> triggered;
+    private final Outlet<StopReplacedEncoder> stopReplaced;
     private final Outlet<DoneEncoder> done;
     private final Outlet<LiquidatedEncoder> liquidated;
     private final Outlet<BalanceChangedEncoder> balanceChanged;
@@ -60,6 +64,8 @@ public final class Responses {
         loggedIn = outlets.open(new LoggedInEncoder()::wrapAndApplyHeader, LoggedInEncoder.BLOCK_LENGTH);
         loggedOut = outlets.open(new LoggedOutEncoder()::wrapAndApplyHeader, LoggedOutEncoder.BLOCK_LENGTH);
         massCancelled = outlets.open(new MassCancelledEncoder()::wrapAndApplyHeader, MassCancelledEncoder.BLOCK_LENGTH);
+        triggered = outlets.open(new OrderTriggeredEncoder()::wrapAndApplyHeader, OrderTriggeredEncoder.BLOCK_LENGTH);
+        stopReplaced = outlets.open(new StopReplacedEncoder()::wrapAndApplyHeader, StopReplacedEncoder.BLOCK_LENGTH);
         done = outlets.open(new DoneEncoder()::wrapAndApplyHeader, DoneEncoder.BLOCK_LENGTH);
         liquidated = outlets.open(new LiquidatedEncoder()::wrapAndApplyHeader, LiquidatedEncoder.BLOCK_LENGTH);
         balanceChanged =
@@ -170,6 +176,34 @@ public final class Responses {
                 order.orderRef());
         transcript.and(order.price(), order.filled() + order.open());
         transcript.and(order.open());
+    }
+
+    public void stopReplaced(Ticket ticket, long clientOrderId, long trigger) {
+        Order order = ticket.order;
+        stopReplaced
+                .encoder
+                .clientOrderId(clientOrderId)
+                .orderRef(order.orderRef())
+                .price(order.price())
+                .quantity(order.open())
+                .openQuantity(order.open())
+                .keptPlace(Flag.No)
+                .triggerPrice(trigger);
+        send(stopReplaced, ticket.session);
+    }
+
+    /** @param refusal null if the order goes to the book */
+    public void triggered(Ticket ticket, RejectReason refusal) {
+        Order order = ticket.order;
+        OrderTriggeredEncoder encoder = triggered
+                .encoder
+                .orderRef(order.orderRef())
+                .price(order.price())
+                .quantity(order.open());
+        // The enumeration has no name for 0.
+        encoder.buffer().putByte(encoder.offset() + OrderTriggeredEncoder.refusalEncodingOffset(), (byte)
+                (refusal == null ? 0 : refusal.value()));
+        send(triggered, ticket.session);
     }
 
     public void massCancelled(Session session, long clientOrderId, int count, boolean unfinished) {

@@ -57,6 +57,11 @@ public final class KnownVersions {
             .withMessage(ReplaceStopEncoder.TEMPLATE_ID)
             .withMessage(StopReplacedEncoder.TEMPLATE_ID)
             .withMessage(OrderTriggeredEncoder.TEMPLATE_ID)
+            .withState("stop")
+            .withState("stopQueues")
+            .withState("pair")
+            .withState("instrument.lastTradePrice")
+            .withState("footprint.mostWaiting")
             // Tags, lists and keys.
             .withMessage(CancelAccountOrderEncoder.TEMPLATE_ID)
             .withMessage(ReplaceAccountOrderEncoder.TEMPLATE_ID)

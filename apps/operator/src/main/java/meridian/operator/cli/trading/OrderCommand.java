@@ -10,6 +10,7 @@ import meridian.client.RejectedException;
 import meridian.client.RejectionText;
 import meridian.client.Response;
 import meridian.client.TraderClient;
+import meridian.client.Trigger;
 import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.OperatorException;
 import meridian.operator.venue.Catalogue;
@@ -17,7 +18,9 @@ import meridian.operator.venue.Venue;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerSource;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,6 +31,7 @@ import picocli.CommandLine.Parameters;
             "",
             "  ./meridian order buy 0.01 BTC-USD",
             "  ./meridian order buy 500 BTC-USD --quote-amount --tag savings-1",
+            "  ./meridian order sell 0.5 BTC-PERP --stop 58000 --reduce-only",
             "  ./meridian order sell 2 ETH-PERP 3010.50 --tif post --session 12"
         })
 public final class OrderCommand extends TraderCommand {
@@ -62,6 +66,9 @@ public final class OrderCommand extends TraderCommand {
             names = "--quote-amount",
             description = "QUANTITY is what a market buy on a spot book spends of the quote asset, before the fee.")
     private boolean byQuoteAmount;
+
+    @Mixin
+    private TriggerOptions trigger;
 
     @Override
     public Integer call() {
@@ -129,7 +136,7 @@ public final class OrderCommand extends TraderCommand {
     }
 
     private Order order(Instrument instrument, Catalogue catalogue) {
-        Order order = sized(instrument, catalogue);
+        Order order = trigger.addTo(sized(instrument, catalogue), instrument.priceDecimals());
         if (tag != null) {
             order = order.withTag(tag);
         }
@@ -144,8 +151,15 @@ public final class OrderCommand extends TraderCommand {
 
     private void describeFate(
             Response.OrderAccepted order, List<Response> responses, Instrument instrument, Catalogue catalogue) {
+        Trigger awaited = order.extended().trigger();
         for (Response response : responses) {
-            if (response instanceof Response.OrderFilled fill && fill.orderRef() == order.orderRef()) {
+            if (response instanceof Response.OrderTriggered release && release.orderRef() == order.orderRef()) {
+                awaited = Trigger.NONE;
+                out().println("  triggered"
+                        + release.refusal()
+                                .map(reason -> ", and refused: " + reason)
+                                .orElse(""));
+            } else if (response instanceof Response.OrderFilled fill && fill.orderRef() == order.orderRef()) {
                 out().printf(
                                 "  filled %s at %s, fee %s (execution %d)%n",
                                 Catalogue.quantity(instrument, fill.quantity()),
@@ -159,7 +173,13 @@ public final class OrderCommand extends TraderCommand {
             }
         }
         long open = openQuantity(order, responses);
-        if (open > 0) {
+        if (open > 0 && !awaited.equals(Trigger.NONE)) {
+            out().printf(
+                            "  %s waits for the %s to reach %s%n",
+                            Catalogue.quantity(instrument, open),
+                            awaited.source() == TriggerSource.Mark ? "mark" : "last trade",
+                            Catalogue.price(instrument, awaited.price()));
+        } else if (open > 0) {
             out().printf("  %s rests in the book%n", Catalogue.quantity(instrument, open));
         }
     }
@@ -169,6 +189,8 @@ public final class OrderCommand extends TraderCommand {
         for (Response response : responses) {
             if (response instanceof Response.OrderFilled fill && fill.orderRef() == order.orderRef()) {
                 open = fill.openQuantity();
+            } else if (response instanceof Response.OrderTriggered release && release.orderRef() == order.orderRef()) {
+                open = release.quantity();
             } else if (response instanceof Response.OrderCancelled cancel && cancel.orderRef() == order.orderRef()) {
                 open = 0;
             }

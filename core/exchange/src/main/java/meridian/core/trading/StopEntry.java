@@ -1,0 +1,133 @@
+package meridian.core.trading;
+
+import meridian.core.state.BookSide;
+import meridian.core.state.Footprint;
+import meridian.core.state.Instrument;
+import meridian.core.state.OpenOrders;
+import meridian.core.state.Order;
+import meridian.core.state.State;
+import meridian.core.state.StopQueues;
+import meridian.core.state.Stops;
+import meridian.core.state.Ticket;
+import meridian.core.wire.Breach;
+import meridian.core.wire.Input;
+import meridian.core.wire.Responses;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+
+/** Checks the orders that are to wait for a price, and their replaces. Their margin is left to {@link StopReleases}. */
+final class StopEntry {
+    /** A waiting order holds nothing, so this is all that bounds how long one account can keep others' stops waiting behind its own. */
+    private static final int MAX_ON_A_BOOK = 200;
+
+    private final Stops stops;
+    private final StopQueues queues;
+    private final OpenOrders openOrders;
+    private final Footprint footprint;
+    private final OrderEntry entry;
+    private final Risk risk;
+    private final Responses responses;
+    private final Breach breach;
+
+    StopEntry(State state, OrderEntry entry, Risk risk, Responses responses) {
+        this.stops = state.stops;
+        this.queues = state.stopQueues;
+        this.openOrders = state.openOrders;
+        this.footprint = state.footprint;
+        this.entry = entry;
+        this.risk = risk;
+        this.responses = responses;
+        this.breach = responses.breach;
+    }
+
+    static boolean hasValidTrigger(ExtendedOrderDecoder request) {
+        if (request.triggerKind() == TriggerKind.None) {
+            return request.triggerSource() == TriggerSource.Mark && request.triggerPrice() == 0;
+        }
+        return Input.isValid(request.triggerKind(), TriggerKind.SBE_UNKNOWN)
+                && Input.isValid(request.triggerSource(), TriggerSource.SBE_UNKNOWN)
+                && request.timeInForce() != TimeInForce.PostOnly
+                && request.timeInForce() != TimeInForce.FillOrKill
+                && request.displayQuantity() == 0;
+    }
+
+    /** As {@link OrderEntry#open}, but the order that it makes is waiting. */
+    RejectReason open(Ticket ticket, long clientOrderId, Instrument book, ExtendedOrderDecoder request) {
+        ticket.prepare(book.side(request.side()));
+        boolean reduceOnly = request.reduceOnly() == Flag.Yes;
+        ticket.createWaiting(request.price());
+        ticket.order.setOrigin(ticket.session.id(), clientOrderId, request.timeInForce(), request.selfTradeRule());
+        ticket.order.setConditions(reduceOnly, 0);
+        long trigger = request.triggerPrice();
+        int queue = StopQueues.queue(book.id(), request.side(), request.triggerKind(), request.triggerSource());
+        long price = request.orderType() == OrderType.Market ? trigger : request.price();
+        RejectReason refusal = checkTerms(ticket, queue, trigger, price, request.quantity());
+        if (refusal == null) {
+            refusal = checkRoom(ticket);
+        }
+        if (refusal == null) {
+            refusal = risk.checkDisks(ticket, request.quantity());
+        }
+        if (refusal == null) {
+            footprint.countStop();
+            stops.add(ticket.order, request.quantity(), request.triggerKind(), request.triggerSource(), trigger);
+            openOrders.add(ticket);
+        }
+        return refusal;
+    }
+
+    /** @param newTrigger 0 keeps the present one */
+    RejectReason replace(Ticket ticket, long clientOrderId, long price, long quantity, long newTrigger) {
+        Order order = ticket.order;
+        if (!ticket.instrument().isOpen()) {
+            return RejectReason.InstrumentNotOpen;
+        }
+        if (!order.isWaiting() || queues.hasTriggered(stops.queue(order), stops.trigger(order))) {
+            return RejectReason.OrderTriggered;
+        }
+        boolean atMarket = order.price() == 0;
+        if (atMarket && price != 0) {
+            return RejectReason.InvalidField;
+        }
+        long trigger = newTrigger == 0 ? stops.trigger(order) : newTrigger;
+        RejectReason refusal = checkTerms(ticket, stops.queue(order), trigger, atMarket ? trigger : price, quantity);
+        if (refusal == null) {
+            order.setPrice(price);
+            stops.replace(order, quantity, trigger);
+            responses.stopReplaced(ticket, clientOrderId, trigger);
+        }
+        return refusal;
+    }
+
+    private RejectReason checkTerms(Ticket ticket, int queue, long trigger, long price, long quantity) {
+        BookSide side = ticket.side();
+        Instrument book = side.instrument;
+        if (trigger <= 0 || trigger > book.maxPrice() || trigger % book.tickSize() != 0) {
+            return breach.offTheScale(RejectReason.InvalidTriggerPrice, book.tickSize(), book.maxPrice(), trigger);
+        }
+        Order order = ticket.order;
+        RejectReason refusal = entry.checkTerms(side, price, price, quantity, order.isReduceOnly(), order.mayRest());
+        if (refusal != null && refusal != RejectReason.OutsidePriceBand) { // The band will have moved by then.
+            return refusal;
+        }
+        long extreme = queues.extreme(book, queue);
+        return StopQueues.reaches(queue, extreme, trigger)
+                ? breach.of(RejectReason.WouldTrigger, extreme, trigger)
+                : null;
+    }
+
+    private RejectReason checkRoom(Ticket ticket) {
+        if (stops.countOf(ticket.account.id(), ticket.instrument().id()) >= MAX_ON_A_BOOK) {
+            return breach.of(RejectReason.TooManyStops, MAX_ON_A_BOOK, MAX_ON_A_BOOK + 1);
+        }
+        RejectReason refusal = entry.checkRoom(ticket.account, ticket.instrument(), false);
+        return refusal != null || footprint.fitsStop(OrderEntry.isLarge(ticket.account))
+                ? refusal
+                : RejectReason.VenueFull;
+    }
+}

@@ -1,0 +1,219 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.COINS;
+import static meridian.core.fixture.Exchange.DOLLARS;
+import static meridian.core.fixture.Exchange.PERPETUAL;
+import static meridian.core.fixture.Exchange.SPOT;
+import static meridian.core.fixture.Exchange.level;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Sender;
+import meridian.core.fixture.Trader;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.TimeInForce;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StopsTest {
+    private final Exchange exchange = new Exchange(2);
+    private final Sender send = exchange.send;
+    private final Trader alice = exchange.trader(PERPETUAL, 10_000);
+    private final Trader bob = exchange.trader(PERPETUAL, 1_000_000);
+    private final Trader carol = exchange.trader(PERPETUAL, 1_000_000);
+
+    @BeforeEach
+    void aliceBuysTenFromBob() {
+        bob.sells(10).at(100);
+        alice.buys(10).at(100);
+    }
+
+    @Test
+    void aStopLossWaitsUnseenAndClosesInTheRecordThatMovesTheMark() {
+        alice.sells(10).reduceOnly().stop(98).atMarket();
+        exchange.expectFeed(PERPETUAL);
+        alice.has(DOLLARS, 10_000, 0);
+        bob.buys(10).at(97);
+        send.index(PERPETUAL, 99);
+        alice.hears();
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears("triggered #2: 10 at 96, refusal 0", "filled #2: 10 at 97 as Taker, 0 open, fee 0");
+        assertThat(exchange.core.openOrders()).isZero();
+    }
+
+    @Test
+    void theTriggerThatThePricePassedFirstGoesFirstAndThenTheOlderOrder() {
+        carol.sells(1).stop(97).at(105);
+        carol.sells(2).stop(99).at(105);
+        carol.buys(3).takeProfit(97).at(90);
+        carol.sells(4).stop(96).at(105);
+
+        send.index(PERPETUAL, 97);
+
+        carol.hears(
+                "triggered #2: 2 at 105, refusal 0",
+                "triggered #1: 1 at 105, refusal 0",
+                "triggered #3: 3 at 90, refusal 0");
+        exchange.expectAsks(PERPETUAL, level(3, 105));
+    }
+
+    @Test
+    void aStopsOwnTradesSetOffTheNext() {
+        bob.buys(1).at(99);
+        bob.buys(1).at(98);
+        bob.buys(1).at(97);
+        carol.sells(1).stop(98).byLastTrade().atMarket();
+        carol.sells(1).stop(99).byLastTrade().atMarket();
+
+        alice.sells(1).at(99);
+
+        carol.hears(
+                "triggered #2: 1 at 80, refusal 0", "filled #2: 1 at 98 as Taker, 0 open, fee 0",
+                "triggered #1: 1 at 80, refusal 0", "filled #1: 1 at 97 as Taker, 0 open, fee 0");
+    }
+
+    @Test
+    void aPriceThatASweepOnlyTouchesCounts() {
+        bob.buys(1).at(102);
+        bob.buys(1).at(99);
+        carol.buys(1).stop(102).byLastTrade().at(90);
+
+        alice.sells(2).at(99);
+
+        carol.hears("triggered #1: 1 at 90, refusal 0");
+    }
+
+    @Test
+    void marginIsCheckedAtTheRelease() {
+        alice.buys(5_000).stop(101).at(101);
+
+        send.index(PERPETUAL, 101);
+
+        alice.hears(
+                "triggered #2: 5000 at 101, refusal " + RejectReason.InsufficientMargin.value(),
+                "cancelled #2: 5000 TriggerRefused");
+        alice.has(DOLLARS, 10_000, 0);
+    }
+
+    @Test
+    void aReduceOnlyStopClosesWhatIsLeftAndNoOrderToTakeProfitBlocksIt() {
+        alice.sells(10).reduceOnly().stop(98).at(98);
+        bob.buys(4).at(100);
+        alice.sells(4).at(100);
+        alice.sells(6).reduceOnly().at(110);
+
+        send.index(PERPETUAL, 98);
+        alice.hears("cancelled #4: 6 ReduceOnly", "triggered #2: 6 at 98, refusal 0");
+
+        alice.sells(1).at(110);
+        alice.hears("accepted #5: Sell 1 at 110", "cancelled #2: 6 ReduceOnly");
+    }
+
+    @Test
+    void aStopIsRefusedIfItCouldNotWait() {
+        alice.sells(1).stop(100).atMarket();
+        alice.isRefused(RejectReason.WouldTrigger);
+        alice.sells(1).stop(0).atMarket();
+        alice.isRefused(RejectReason.InvalidTriggerPrice);
+        alice.sells(1).with(TimeInForce.FillOrKill).stop(90).at(90);
+        alice.isRefused(RejectReason.InvalidField);
+        for (int placed = 0; placed <= 200; placed++) {
+            alice.sells(1).stop(50).at(50);
+        }
+        alice.isRefused(RejectReason.TooManyStops);
+        assertThat(exchange.core.openOrders()).isEqualTo(200);
+    }
+
+    @Test
+    void aTriggerCanBeMovedUntilItIsReached() {
+        long stop = alice.sells(10).stop(90).at(99);
+        moveTrigger(stop, 99);
+        alice.hears("stop replaced #2: 7 at 105, trigger 99");
+
+        send.index(PERPETUAL, 99);
+        exchange.expectAsks(PERPETUAL, level(7, 105));
+
+        moveTrigger(stop, 95);
+        alice.isRefused(RejectReason.OrderTriggered);
+    }
+
+    @Test
+    void aReleaseFreesWhatItsPartnerHeld() {
+        Trader seller = carol.on(SPOT);
+        seller.sells(1_000).stop(95).pairedWith(1).at(95);
+        seller.isRefused(RejectReason.UnknownOrder);
+        long profit = seller.sells(1_000).at(110);
+        seller.sells(1_000).stop(95).pairedWith(profit).at(95);
+
+        send.index(SPOT, 95);
+
+        seller.hears("cancelled #2: 1000 PairedOrder", "triggered #3: 1000 at 95, refusal 0");
+        seller.has(COINS, 1_000, 1_000);
+    }
+
+    @Test
+    void aFillOrItsOwnersCancelEndsBothOfAPair() {
+        long loss = alice.sells(10).stop(95).at(95);
+        alice.sells(10).pairedWith(loss).at(101);
+        alice.cancels(loss);
+        alice.hears("cancelled #2: 10 Requested", "cancelled #3: 10 PairedOrder");
+
+        bob.buys(10).at(101);
+        loss = alice.sells(10).stop(95).at(95);
+        alice.sells(10).pairedWith(loss).at(101);
+        assertThat(alice.size()).isZero();
+        assertThat(exchange.core.openOrders()).isZero();
+    }
+
+    @Test
+    void aStopLossOutlivesAPartnerThatTheVenueCancels() {
+        long profit = alice.sells(10).reduceOnly().at(110);
+        alice.sells(10).stop(95).pairedWith(profit).at(95);
+        alice.sells(1).at(111);
+        alice.hears("accepted #4: Sell 1 at 111", "cancelled #2: 10 ReduceOnly");
+
+        send.index(PERPETUAL, 95);
+
+        alice.hears("triggered #3: 10 at 95, refusal 0");
+    }
+
+    @Test
+    void aMassCancelTakesBothOfAPair() {
+        long profit = alice.sells(10).at(110);
+        alice.sells(10).stop(95).pairedWith(profit).atMarket();
+
+        send.massCancel(alice.session(), 0);
+
+        alice.hears("cancelled #2: 10 MassCancel", "cancelled #3: 10 MassCancel", "mass cancelled 2");
+    }
+
+    @Test
+    void aHaltedBooksStopsAreJudgedWhenItOpens() {
+        alice.sells(1).stop(95).at(105);
+        alice.sells(2).stop(98).at(105);
+        send.setStatus(PERPETUAL, InstrumentStatus.Halted);
+        send.index(PERPETUAL, 94);
+        send.index(PERPETUAL, 98);
+        alice.hears();
+
+        send.setStatus(PERPETUAL, InstrumentStatus.Open);
+        alice.hears("triggered #3: 2 at 105, refusal 0");
+
+        send.setStatus(PERPETUAL, InstrumentStatus.Delisted);
+        send.tick();
+        alice.hears("cancelled #2: 1 Delisted", "cancelled #3: 2 Delisted");
+    }
+
+    private void moveTrigger(long orderRef, long trigger) {
+        send.write(new ReplaceStopEncoder()::wrapAndApplyHeader)
+                .orderRef(orderRef)
+                .price(105)
+                .quantity(7)
+                .triggerPrice(trigger);
+        send.request(alice.session());
+    }
+}
