@@ -2,59 +2,95 @@ package meridian.harness.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.RejectReason;
+import meridian.reference.generate.Feature;
 import meridian.reference.model.Case;
 import org.junit.jupiter.api.Test;
 
-/** For a longer search, or to repeat one seed: {@code -Ddifferential.firstSeed=N -Ddifferential.seeds=M}. */
+/** docs/checker.md has the properties for a longer search, and for repeating one seed. */
 class DifferentialTest {
     private static final long FIRST_SEED = Long.getLong("differential.firstSeed", 1);
     private static final long SEEDS = Long.getLong("differential.seeds", 100);
+    private static final String FEATURES = System.getProperty("differential.features", "");
     private static final int RECORDS_PER_SEED = 100_000;
+
+    private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
+    private final LongAdder records = new LongAdder();
 
     @Test
     void theCoreAndTheModelGiveTheSameBytesForTenMillionHostileRecords() {
-        Set<Enum<?>> reached = ConcurrentHashMap.newKeySet();
+        duel(Set.of());
 
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> reached.addAll(duel(seed)));
+        assertThat(everyOutcome().filter(value -> !needsVersionFour(value) && !reached.containsKey(value)))
+                .as("what the generator never reached")
+                .isEmpty();
+    }
 
-        List<Enum<?>> everyOutcome = Stream.<Enum<?>[]>of(
-                        RejectReason.values(), CancelReason.values(), Liquidity.values(), Case.values())
+    @Test
+    void theyAlsoDoUnderVersionFour() {
+        Set<Feature> features = EnumSet.allOf(Feature.class);
+        boolean some = features.removeIf(feature -> !feature.name().matches(FEATURES.replace(',', '|')));
+        org.junit.jupiter.api.Assumptions.assumeFalse(features.isEmpty());
+        duel(features);
+
+        System.out.printf("%,d records%n", records.sum());
+        everyOutcome()
+                .filter(DifferentialTest::needsVersionFour)
+                .forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
+        if (!some) {
+            assertThat(everyOutcome().filter(value -> needsVersionFour(value) && !reached.containsKey(value)))
+                    .as("what the generator never reached")
+                    .isEmpty();
+        }
+    }
+
+    /** Of all the seeds that fail, it reports the one that does so soonest. */
+    private void duel(Set<Feature> features) {
+        SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
+            Duel duel = new Duel(seed, features);
+            try {
+                duel.run(RECORDS_PER_SEED);
+            } catch (AssertionError e) {
+                failures.put(duel.records, e);
+            }
+            records.add(duel.records);
+            duel.reached.forEach((outcome, count) -> reached.merge(outcome, count, Long::sum));
+        });
+        if (!failures.isEmpty()) {
+            throw failures.get(failures.firstKey());
+        }
+    }
+
+    private static Stream<Enum<?>> everyOutcome() {
+        return Stream.<Enum<?>[]>of(RejectReason.values(), CancelReason.values(), Liquidity.values(), Case.values())
                 .flatMap(Arrays::stream)
                 .filter(value -> !Set.of("SBE_UNKNOWN", "NULL_VAL").contains(value.name()))
                 // No sequence leads to this one, but only a migration.
-                .filter(value -> value != RejectReason.ReferenceContentsUnknown)
-                .filter(value -> !needsVersionFour(value))
-                // Only a bug in the core leads to this one.
-                .filter(value -> value != RejectReason.RejectedByOperator)
-                .toList();
-        assertThat(reached).as("what the generator reached").containsAll(everyOutcome);
+                .filter(value -> value != RejectReason.ReferenceContentsUnknown);
     }
 
+    /** Only the duels under version 4 reject records, so that reason is among these. */
     private static boolean needsVersionFour(Enum<?> outcome) {
         return outcome == RejectReason.VersionInUse
-                || Stream.<Enum<?>>of(RejectReason.InvalidTriggerPrice, CancelReason.PairedOrder)
+                || Stream.<Enum<?>>of(
+                                RejectReason.RejectedByOperator,
+                                CancelReason.PairedOrder,
+                                Case.ROLLED_BACK)
                         .anyMatch(first ->
                                 first.getClass() == outcome.getClass() && first.ordinal() <= outcome.ordinal());
-    }
-
-    private static Set<Enum<?>> duel(long seed) {
-        Duel duel = new Duel(seed);
-        try {
-            duel.run(RECORDS_PER_SEED);
-        } catch (IOException e) {
-            throw new UncheckedIOException("seed " + seed, e);
-        }
-        return duel.reached;
     }
 }

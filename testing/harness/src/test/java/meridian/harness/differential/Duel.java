@@ -8,18 +8,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.RejectionVoteEncoder;
 import meridian.reference.check.Messages;
+import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
 import meridian.reference.model.Case;
 import meridian.reference.model.Exchange;
@@ -30,11 +35,24 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Duel {
     private static final int RECORDS_BETWEEN_AUDITS = 5_000;
     private static final int AUDITS_BETWEEN_RESTORES = 4;
+    private static final int OPENING_RECORDS = 1_000;
+    private static final int REJECT_ONE_IN = 2_000;
+    /** Of outputs, so that restores come mostly where much is going on. */
+    private static final int RESTORE_ONE_IN = 30_000;
 
-    /** Every reject reason, cancel reason, kind of liquidity and {@link Case} that came up. */
-    final Set<Enum<?>> reached = new HashSet<>();
+    /** Prints every record and output from this number on. */
+    private static final long TRACE_FROM = Long.getLong("differential.traceFrom", Long.MAX_VALUE);
+
+    /** How often each reject reason, cancel reason, kind of liquidity and {@link Case} came up. */
+    final Map<Enum<?>, Long> reached = new HashMap<>();
+
+    long records;
 
     private final long seed;
+    private final boolean versionFour;
+    /** Chooses the records that are rejected, and those after which the core is restored. */
+    private final SplittableRandom chance;
+
     private final List<Output> fromModel = new ArrayList<>();
     private final List<Output> fromCore = new ArrayList<>();
     private final OutputHandler coreOutput = collectInto(fromCore);
@@ -63,14 +81,16 @@ final class Duel {
         }
     }
 
-    Duel(long seed) {
+    Duel(long seed, Set<Feature> features) {
+        versionFour = !features.isEmpty();
+        chance = new SplittableRandom(seed);
         this.seed = seed;
-        generator = new SequenceGenerator(seed, true, this::onRecord);
+        generator = new SequenceGenerator(seed, true, features, this::onRecord);
         model = new Exchange(collectInto(fromModel));
     }
 
-    void run(int records) throws IOException {
-        for (int audit = 1; audit * RECORDS_BETWEEN_AUDITS <= records; audit++) {
+    void run(int wanted) {
+        for (int audit = 1; audit * RECORDS_BETWEEN_AUDITS <= wanted; audit++) {
             generator.generateUpTo((long) audit * RECORDS_BETWEEN_AUDITS);
             assertThat(model.missingMoney()).as("seed %d: missing money", seed).isEmpty();
             assertThat(model.unbackedMoney())
@@ -80,14 +100,37 @@ final class Duel {
                     .as("seed %d: the restored core's chain", seed)
                     .isEqualTo(unbroken.chain());
             if (audit % AUDITS_BETWEEN_RESTORES == 0) {
-                ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-                core.writeSnapshot(snapshot);
-                core = Core.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()), coreOutput);
+                restore();
             }
         }
         Arrays.stream(Case.values())
                 .filter(turn -> model.timesReached(turn) > 0)
-                .forEach(reached::add);
+                .forEach(turn -> reached.put(turn, model.timesReached(turn)));
+    }
+
+    private void restore() {
+        try {
+            ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+            core.writeSnapshot(snapshot);
+            core = Core.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()), coreOutput);
+        } catch (IOException | RuntimeException e) {
+            throw new AssertionError("seed %d, the snapshot after record %d".formatted(seed, records), e);
+        }
+    }
+
+    /** As if it were poisoned, and every witness had voted against it. */
+    private void reject(long sequence) {
+        UnsafeBuffer vote =
+                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + RejectionVoteEncoder.BLOCK_LENGTH]);
+        new RejectionVoteEncoder()
+                .wrapAndApplyHeader(vote, 0, new MessageHeaderEncoder())
+                .recordSequence(sequence)
+                .timelineId(model.timelineId());
+        for (int witness : model.witnesses()) {
+            model.votes().onRecord(sequence + 1, 0, RecordKind.SERVICE, witness, vote, 0, vote.capacity());
+        }
+        core.reject(sequence);
+        unbroken.reject(sequence);
     }
 
     private void onRecord(
@@ -100,6 +143,13 @@ final class Duel {
             int length) {
         Supplier<String> where = () -> "seed %d, record %d, %s from %d: %s"
                 .formatted(seed, sequence, kind, writerId, Messages.describe(copy(payload, offset, length)));
+        records = sequence;
+        if (versionFour
+                && sequence > OPENING_RECORDS
+                && (kind == RecordKind.REQUEST || kind == RecordKind.TICK)
+                && chance.nextInt(REJECT_ONE_IN) == 0) {
+            reject(sequence);
+        }
         fromModel.clear();
         fromCore.clear();
         try {
@@ -108,6 +158,10 @@ final class Duel {
             unbroken.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         } catch (RuntimeException e) {
             throw new AssertionError(where.get(), e);
+        }
+        if (sequence >= TRACE_FROM) {
+            System.out.println(where.get());
+            fromModel.forEach(output -> System.out.println("    " + output));
         }
         fromModel.sort(Output.BY_STREAM);
         fromCore.sort(Output.BY_STREAM);
@@ -121,17 +175,24 @@ final class Duel {
                     expected.channel, expected.key, expected.number, expected.message, 0, expected.message.capacity());
             note(expected.message);
         }
+        if (versionFour && chance.nextInt(RESTORE_ONE_IN) < Math.min(2_000, fromCore.size())) {
+            restore();
+        }
     }
 
     private void note(DirectBuffer message) {
         int template = Messages.template(message);
         if (template == RejectedDecoder.TEMPLATE_ID) {
-            reached.add(Messages.read(new RejectedDecoder(), message).reason());
+            count(Messages.read(new RejectedDecoder(), message).reason());
         } else if (template == OrderCancelledDecoder.TEMPLATE_ID) {
-            reached.add(Messages.read(new OrderCancelledDecoder(), message).reason());
+            count(Messages.read(new OrderCancelledDecoder(), message).reason());
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
-            reached.add(Messages.read(new OrderFilledDecoder(), message).liquidity());
+            count(Messages.read(new OrderFilledDecoder(), message).liquidity());
         }
+    }
+
+    private void count(Enum<?> outcome) {
+        reached.merge(outcome, 1L, Long::sum);
     }
 
     private static OutputHandler collectInto(List<Output> outputs) {

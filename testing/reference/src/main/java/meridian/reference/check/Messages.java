@@ -181,6 +181,8 @@ public final class Messages {
     static int instrumentId(DirectBuffer message) {
         return switch (template(message)) {
             case InstrumentUpdateDecoder.TEMPLATE_ID,
+                    InstrumentAmendedDecoder.TEMPLATE_ID,
+                    AuctionUpdateDecoder.TEMPLATE_ID,
                     BookOrderAddedDecoder.TEMPLATE_ID,
                     BookOrderReducedDecoder.TEMPLATE_ID,
                     BookTradeDecoder.TEMPLATE_ID,

@@ -97,6 +97,11 @@ final class Dice {
         return values.get(random.nextInt(values.size()));
     }
 
+    /** The first few come up far more often than the rest. */
+    <T> T favourite(List<T> values) {
+        return values.get((int) scaleUpTo(values.size()) - 1);
+    }
+
     long spoil(long value) {
         if (!spoils()) {
             return value;

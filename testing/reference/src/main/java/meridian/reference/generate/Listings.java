@@ -95,7 +95,7 @@ final class Listings {
                 tape.start(new ListInstrumentEncoder())
                         .instrumentId(dice.spoilShort(market.id))
                         .kind(market.perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
-                        .symbol(symbol("M-" + market.id))
+                        .symbol(symbol("M-" + (world.uses(Feature.AMENDMENTS) && dice.oneIn(4) ? 0 : market.id)))
                         .baseAssetId(dice.spoilShort(market.baseAssetId))
                         .quoteAssetId(dice.spoilShort(market.quoteAssetId))
                         .priceDecimals(dice.spoilShort(places - quantityDecimals))
@@ -112,7 +112,7 @@ final class Listings {
                         .takerFeeBps(dice.spoilShort(market.takerFeeBps))
                         .initialMarginBps(dice.spoilShort(market.initialMarginBps))
                         .maintenanceMarginBps(dice.spoilShort(market.maintenanceMarginBps))
-                        .liquidationFeeBps(dice.spoilShort(dice.oneOf(0, 5, 50, 50, 1_000)))
+                        .liquidationFeeBps(dice.spoilShort(chooseLiquidationFee(market)))
                         .fundingIntervalSeconds(dice.spoilInt(market.fundingIntervalSeconds))
                         .indexTimeoutMillis(dice.spoilInt(market.indexTimeoutMillis))
                         .indexStepBps(dice.spoilShort(market.indexStepBps))
@@ -175,6 +175,11 @@ final class Listings {
         if (tape.request(OPERATOR, request)) {
             market.priceSources = feeds.isEmpty() ? List.of(OPERATOR) : feeds;
         }
+    }
+
+    private int chooseLiquidationFee(Market market) {
+        market.liquidationFeeBps = dice.oneOf(0, 5, 50, 50, 1_000);
+        return market.liquidationFeeBps;
     }
 
     private String symbol(String proper) {

@@ -41,7 +41,7 @@ final class Nodes {
         for (int place = 0; place < GenesisEncoder.witnessesLength(); place++) {
             genesis.witnesses(place, (short) (place == 0 ? 1 : dice.oneOf(0, 0, 1, 2, 3, 4, 5, -1, 1_023, 1_024)));
         }
-        service(genesis);
+        service(genesis.clusterVersion(world.features.isEmpty() ? 0 : dice.oneOf(0, 3, 4, 4)));
     }
 
     /** A few of them begin nothing: they have no ID, the present one, or a node as their writer. */
@@ -90,7 +90,10 @@ final class Nodes {
     void allAlive() {
         for (int node : new int[] {1, 2, 3, 4, 5, 6, 7, 1_023}) {
             NodeAliveEncoder alive = tape.start(new NodeAliveEncoder()).incarnation(1);
-            tape.send(RecordKind.SERVICE, node, alive.oldestRules((short) 1).newestRules((short) 2));
+            tape.send(
+                    RecordKind.SERVICE,
+                    node,
+                    alive.oldestRules((short) 1).newestRules((short) 2).newestVersion(world.newestVersion()));
         }
     }
 
@@ -140,7 +143,7 @@ final class Nodes {
         int version = dice.between(2, 5);
         tape.request(
                 World.OPERATOR,
-                dice.oneIn(3)
+                dice.oneIn(world.features.isEmpty() ? 3 : 10)
                         ? tape.start(new FinaliseVersionEncoder()).clusterVersion(version)
                         : tape.start(new SetVersionEncoder()).clusterVersion(version));
     }

@@ -11,6 +11,7 @@ import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FundInsuranceEncoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.OpenAccountEncoder;
@@ -105,6 +106,7 @@ final class Operators {
                 cancelOnDisconnect,
                 owner.hasSession && dice.oneIn(10));
         owner.hasSession = true;
+        owner.sessions.add(trader);
         world.tradersBySession.put(trader.sessionId(), trader);
         return trader;
     }
@@ -198,8 +200,8 @@ final class Operators {
         tape.request(OPERATOR, tape.start(new SetRetentionEncoder()).seconds(dice.oneOf(-1, 0, 1, Integer.MAX_VALUE)));
     }
 
-    void setCapacity(int maxOpenOrders) {
-        tape.request(OPERATOR, tape.start(new SetCapacityEncoder()).maxOpenOrders(dice.spoilInt(maxOpenOrders)));
+    boolean setCapacity(int maxOpenOrders) {
+        return tape.request(OPERATOR, tape.start(new SetCapacityEncoder()).maxOpenOrders(dice.spoilInt(maxOpenOrders)));
     }
 
     private Owner openAccount(int accountId, int maxOpenOrders, int maxIcebergs) {
@@ -224,6 +226,7 @@ final class Operators {
             int ordersPerSecond,
             boolean cancelOnDisconnect,
             boolean ordersOnly) {
+        boolean key = world.uses(Feature.TAGS) && dice.spoilOneIn != 0 && dice.oneIn(4);
         byte[] credential = newCredential(sessionId);
         boolean opened = tape.request(
                 OPERATOR,
@@ -231,6 +234,8 @@ final class Operators {
                         .putCredential(credential, 0, credential.length)
                         .sessionId(dice.spoilInt(sessionId))
                         .kind(kind)
+                        .readOnly(key ? dice.flag(dice.oneIn(3)) : Flag.No)
+                        .keyNonce(key ? dice.between(-1, 2) : 0)
                         .ordersOnly(dice.flag(ordersOnly || dice.spoils()))
                         .accountId(dice.spoilInt(accountId))
                         .cancelOnDisconnect(dice.flag(cancelOnDisconnect))
@@ -254,7 +259,7 @@ final class Operators {
         return credential.array();
     }
 
-    private void deposit(int accountId, int assetId, long amount) {
+    void deposit(int accountId, int assetId, long amount) {
         tape.request(
                 OPERATOR,
                 tape.start(new DepositEncoder())

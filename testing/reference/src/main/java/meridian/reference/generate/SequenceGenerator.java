@@ -3,6 +3,7 @@ package meridian.reference.generate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
@@ -36,10 +37,15 @@ public final class SequenceGenerator implements OutputHandler {
 
     private int actionsTaken;
 
-    /** @param hostile whether to include extreme values, damaged bytes and writers that have no right to write */
+    /** A sequence that stays on cluster version 3. */
     public SequenceGenerator(long seed, boolean hostile, RecordHandler handler) {
+        this(seed, hostile, Set.of(), handler);
+    }
+
+    /** @param hostile whether to include extreme values, damaged bytes and writers that have no right to write */
+    public SequenceGenerator(long seed, boolean hostile, Set<Feature> features, RecordHandler handler) {
         dice = new Dice(seed, hostile);
-        world = new World(dice.oneIn(4));
+        world = new World(dice.oneIn(4), features);
         tape = new Tape(dice, world, handler);
         traders = new Traders(dice, world, tape);
         listings = new Listings(dice, world, tape);
@@ -92,6 +98,50 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(1, nodes::activateAsNodesExpire);
         weigh(2, this::startTimeline);
         weigh(1, () -> tape.nowNanos += dice.oneOf(300, 3_000, 70_000) * Tape.MILLISECOND);
+        if (!features.isEmpty()) {
+            weighVersionFour();
+        }
+    }
+
+    private void weighVersionFour() {
+        ExtendedOrders orders = new ExtendedOrders(dice, world, tape, traders);
+        MarketMakers makers = new MarketMakers(dice, world, tape, traders);
+        Upgrades upgrades = new Upgrades(dice, world, tape, nodes);
+        Backlogs backlogs =
+                new Backlogs(dice, world, tape, listings, operators, traders, nodes, orders, makers, upgrades);
+
+        weigh(40, () -> upgrades.act(() -> dice.pick(actions).run()));
+        weigh(60, upgrades::proceed);
+        weigh(2_500, orders::any);
+        weigh(3, unspoiled(1, backlogs::measureFootprint));
+        weigh(1, unspoiled(2, backlogs::fillMemory));
+        weigh(Feature.STOPS, 400, orders::pair);
+        weigh(Feature.STOPS, 400, orders::replaceStop);
+        weigh(Feature.STOPS, 1, unspoiled(1, backlogs::cascade));
+        weigh(Feature.TAGS, 600, orders::changeAccountOrder);
+        weigh(Feature.TAGS, 300, orders::buyByAmount);
+        weigh(
+                Feature.TAGS,
+                20,
+                () -> orders.cancelAllOfAccount(
+                        dice.pick(world.traders), dice.oneIn(4) ? 0 : dice.pick(world.markets).id));
+        weigh(
+                Feature.TAGS,
+                2,
+                () -> world.traders.add(
+                        operators.openTrader(dice.favourite(world.owners), dice.oneOf(0, 0, 1_000), false)));
+        weigh(Feature.TAGS, 1, unspoiled(3, backlogs::outliveATag));
+        weigh(Feature.TAGS, 1, unspoiled(12, backlogs::cancelWholeAccountOverTenThousand));
+        Amendments amendments = new Amendments(dice, world, tape);
+        weigh(Feature.AMENDMENTS, 30, () -> amendments.amend(dice.favourite(world.markets)));
+        weigh(Feature.AMENDMENTS, 5, amendments::amendAccount);
+        weigh(Feature.AMENDMENTS, 10, () -> amendments.amendSession(anySession()));
+        weigh(Feature.QUOTES, 1_200, makers::quote);
+        weigh(Feature.QUOTES, 250, makers::protect);
+        weigh(Feature.QUOTES, 60, makers::setTimer);
+        weigh(Feature.QUOTES, 1, unspoiled(1, backlogs::longPull));
+        weigh(Feature.QUOTES, 1, unspoiled(8, () -> backlogs.manyBecomeVoid(true)));
+        weigh(Feature.EXPIRY, 1, unspoiled(8, () -> backlogs.manyBecomeVoid(false)));
     }
 
     /** Goes on until at least this many records exist in all. */
@@ -244,6 +294,10 @@ public final class SequenceGenerator implements OutputHandler {
                 dice.spoilOneIn = USUAL_SPOIL_ODDS;
             }
         };
+    }
+
+    private void weigh(Feature feature, int weight, Runnable action) {
+        weigh(world.uses(feature) ? weight : 0, action);
     }
 
     private void weigh(int weight, Runnable action) {

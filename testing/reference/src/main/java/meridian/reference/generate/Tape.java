@@ -23,9 +23,10 @@ final class Tape {
     private final Dice dice;
     private final World world;
     private final RecordHandler handler;
-    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[512]);
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1_024]);
     private final UnsafeBuffer spare = new UnsafeBuffer(new byte[32]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private int unusedBytes;
     long sequence;
     long nowNanos = 1_800_000_000_000L * MILLISECOND;
 
@@ -38,7 +39,18 @@ final class Tape {
     /** Starts the next message with every field 0. */
     <T extends MessageEncoderFlyweight> T start(T encoder) {
         buffer.setMemory(0, buffer.capacity(), (byte) 0);
+        unusedBytes = 0;
         return start(encoder, buffer);
+    }
+
+    /** Turns the message that has been started into a longer one, which begins as it does. */
+    <T extends MessageEncoderFlyweight> T extend(T encoder) {
+        return start(encoder, buffer);
+    }
+
+    /** The next message goes without its last bytes. */
+    void leaveOff(int bytes) {
+        unusedBytes = bytes;
     }
 
     /** Returns whether the request passed. */
@@ -54,14 +66,26 @@ final class Tape {
     }
 
     void send(RecordKind kind, int writerId, MessageEncoderFlyweight message) {
-        int known = KnownVersions.ALL.blockLength(ClusterVersions.FIRST, message.sbeTemplateId());
-        int length = reframe(HEADER + Math.min(known, message.encodedLength()));
-        length = dice.spoils() ? damage(length) : length;
+        int known = world.features.isEmpty()
+                ? KnownVersions.ALL.blockLength(ClusterVersions.FIRST, message.sbeTemplateId())
+                : ClusterVersions.WHOLE;
+        int length = reframe(HEADER + Math.min(known, message.encodedLength()) - unusedBytes);
+        if (dice.spoils()) {
+            length = damage(length);
+            for (Feature feature : Feature.values()) {
+                if (!world.features.isEmpty() && !world.uses(feature)) {
+                    feature.eraseFrom(buffer);
+                }
+            }
+        }
         int template = buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset());
         if (template == SetVersionEncoder.TEMPLATE_ID
                 || (template == ActivateEncoder.TEMPLATE_ID && (buffer.getByte(ACTIVATE_RULES) & 0xFF) > 2)) {
             // Versions that nobody has would stop the exchange by design, so some node must be there to refuse them.
-            start(new NodeAliveEncoder(), spare).oldestRules((short) 1).newestRules((short) 2);
+            start(new NodeAliveEncoder(), spare)
+                    .oldestRules((short) 1)
+                    .newestRules((short) 2)
+                    .newestVersion(world.newestVersion());
             handler.onRecord(
                     ++sequence, nowNanos, RecordKind.SERVICE, 3, spare, 0, HEADER + NodeAliveEncoder.BLOCK_LENGTH);
         }

@@ -50,6 +50,11 @@ final class Traders {
     }
 
     void newOrder(Trader trader, Market market) {
+        tape.request(trader.sessionId(), anyOrder(trader, market));
+    }
+
+    /** Starts one, and does not send it. */
+    NewOrderEncoder anyOrder(Trader trader, Market market) {
         long size = trader.owner().sizeByInstrument.get(market.id);
         boolean reduceOnly = market.perpetual && size != 0 ? dice.oneIn(4) : dice.oneIn(100);
         boolean closes = reduceOnly ? !dice.oneIn(10) : market.perpetual && size != 0 && dice.oneIn(6);
@@ -60,22 +65,23 @@ final class Traders {
         long quantity = closes && dice.oneIn(2) ? Math.abs(size) / dice.between(1, 3) : quantity(market);
         long display = dice.oneIn(immediate ? 100 : 8) ? display(market, quantity) : 0;
 
-        tape.request(
-                trader.sessionId(),
-                order(market, side, timeInForce)
-                        .deadline(deadline())
-                        .instrumentId(dice.spoilShort(market.id))
-                        .side(dice.spoils() ? Side.NULL_VAL : side)
-                        .orderType(atMarket ? OrderType.Market : OrderType.Limit)
-                        .selfTradeRule(dice.pick(SELF_TRADE_RULES))
-                        .reduceOnly(dice.flag(reduceOnly))
-                        .price(dice.spoil(atMarket ? 0 : price(market, side)))
-                        .quantity(dice.spoil(quantity))
-                        .displayQuantity(dice.spoil(display)));
+        return order(market, side, timeInForce)
+                .deadline(deadline())
+                .instrumentId(dice.spoilShort(market.id))
+                .side(dice.spoils() ? Side.NULL_VAL : side)
+                .orderType(atMarket ? OrderType.Market : OrderType.Limit)
+                .selfTradeRule(dice.pick(SELF_TRADE_RULES))
+                .reduceOnly(dice.flag(reduceOnly))
+                .price(dice.spoil(atMarket ? 0 : price(market, side)))
+                .quantity(dice.spoil(quantity))
+                .displayQuantity(dice.spoil(display));
     }
 
     void cancel() {
-        Trader trader = dice.pick(world.traders);
+        cancel(dice.pick(world.traders));
+    }
+
+    void cancel(Trader trader) {
         long ref = trader.quotes().isEmpty() ? 1 : takeQuote(trader).ref();
         tape.request(trader.sessionId(), tape.start(new CancelOrderEncoder()).orderRef(dice.spoil(ref)));
     }
@@ -216,7 +222,7 @@ final class Traders {
                         .quantity(market.lot * dice.oneOf(999, 1_000, 1_001, 1_500, 5_000)));
     }
 
-    private NewOrderEncoder order(Market market, Side side, TimeInForce timeInForce) {
+    NewOrderEncoder order(Market market, Side side, TimeInForce timeInForce) {
         return tape.start(new NewOrderEncoder())
                 .instrumentId((short) market.id)
                 .side(side)
@@ -224,13 +230,13 @@ final class Traders {
                 .timeInForce(timeInForce);
     }
 
-    private long price(Market market, Side side) {
+    long price(Market market, Side side) {
         long ticksAway =
                 dice.oneIn(10) ? dice.scaleUpTo(market.mid / market.tick) * dice.oneOf(-1, 1) : dice.between(-3, 9);
         return market.mid + market.tick * (side == Side.Buy ? -ticksAway : ticksAway);
     }
 
-    private long quantity(Market market) {
+    long quantity(Market market) {
         long mostLots = market.maxQuantity / market.lot;
         return market.lot * (dice.oneIn(200) ? mostLots : dice.scaleUpTo(dice.oneIn(20) ? mostLots : market.usualLots));
     }
@@ -240,13 +246,13 @@ final class Traders {
         return market.lot * Math.max(1, quantity / market.lot / dice.oneOf(1, 2, 3, 10, 30, 99, 100, 101));
     }
 
-    private long deadline() {
+    long deadline() {
         return dice.spoil(
                 dice.oneIn(2) ? 0 : tape.nowNanos + (dice.oneIn(30) ? dice.between(-1, 1) : 1_900 * Tape.MILLISECOND));
     }
 
     /** Mostly a young one, as those are likelier to be open still. */
-    private Quote takeQuote(Trader trader) {
+    Quote takeQuote(Trader trader) {
         List<Quote> quotes = trader.quotes();
         return quotes.remove(quotes.size() - (int) dice.scaleUpTo(quotes.size()));
     }

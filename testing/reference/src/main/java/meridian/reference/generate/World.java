@@ -11,10 +11,14 @@ import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.InstrumentAmendedDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.QuoteAcceptedDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.Side;
@@ -37,6 +41,8 @@ final class World implements OutputHandler {
 
     /** Whether this venue counts its money in single atoms. */
     final boolean pennies;
+
+    final Set<Feature> features;
     /** These three are the crowd, from which random requests are drawn. Scenarios also set up things outside it. */
     final List<Market> markets = new ArrayList<>();
 
@@ -55,7 +61,12 @@ final class World implements OutputHandler {
     final IntHashSet unopenedSessions = new IntHashSet();
 
     int openOrders;
+    /** The active cluster version. */
+    int version;
+
     boolean lastRequestPassed;
+    /** Whether version 4 is known to be. */
+    boolean versionIsFinal;
     /** The last to have been told that its password has changed, or 0. */
     int lockedSessionId;
     /** Every session that has ever logged in. */
@@ -92,12 +103,36 @@ final class World implements OutputHandler {
         long maxOpenInterest = 10_000_000;
         long impactNotional = 1;
         long usualLots = 100;
+        int liquidationFeeBps;
+        int amendments;
         long mid = 10_000;
         /** Those who send its prices, who are enough to be believed. */
         List<Integer> priceSources = List.of(OPERATOR);
 
         Market(boolean perpetual) {
             this.perpetual = perpetual;
+        }
+
+        void amend(InstrumentAmendedDecoder terms) {
+            tick = terms.tickSize();
+            lot = terms.lotSize();
+            maxPrice = terms.maxPrice();
+            maxQuantity = terms.maxQuantity();
+            minNotional = terms.minNotional();
+            maxNotional = terms.maxNotional();
+            bandBps = terms.bandBps();
+            takerFeeBps = terms.takerFeeBps();
+            initialMarginBps = terms.initialMarginBps();
+            maintenanceMarginBps = terms.maintenanceMarginBps();
+            liquidationFeeBps = terms.liquidationFeeBps();
+            fundingIntervalSeconds = terms.fundingIntervalSeconds();
+            indexTimeoutMillis = terms.indexTimeoutMillis();
+            indexStepBps = terms.indexStepBps();
+            tierQuantity = terms.tierQuantity();
+            maxOpenInterest = terms.maxOpenInterest();
+            impactNotional = terms.impactNotional();
+            amendments = terms.amendments();
+            mid = Math.max(1, mid / tick) * tick;
         }
 
         long notional(long quantity) {
@@ -123,6 +158,7 @@ final class World implements OutputHandler {
         final int accountId;
         long liquidations;
         boolean hasSession;
+        final List<Trader> sessions = new ArrayList<>();
 
         Owner(int accountId) {
             this.accountId = accountId;
@@ -134,7 +170,8 @@ final class World implements OutputHandler {
     /** An order that was accepted once, and may have ended since. */
     record Quote(long ref, Market market, long price, long quantity) {}
 
-    World(boolean pennies) {
+    World(boolean pennies, Set<Feature> features) {
+        this.features = features;
         this.pennies = pennies;
     }
 
@@ -145,9 +182,13 @@ final class World implements OutputHandler {
                 && Messages.read(new ClearingLogonAnsweredDecoder(), message).accepted() == Flag.Yes) {
             clearingLogons.put(key, number);
         }
+        if (Messages.template(message) == InstrumentAmendedDecoder.TEMPLATE_ID && marketsById.containsKey(key)) {
+            marketsById.get(key).amend(Messages.read(new InstrumentAmendedDecoder(), message));
+        }
         if (channel != Channel.RESPONSE) {
             return;
         }
+        version = message.getShort(MessageHeaderDecoder.versionEncodingOffset());
         long outcomeOf = Messages.read(new DoneDecoder(), message).clientOrderId();
         if (outcomeOf != 0) {
             requestsBySession.put(key, (int) outcomeOf);
@@ -162,14 +203,33 @@ final class World implements OutputHandler {
         }
     }
 
+    /** What its sound nodes announce. */
+    int newestVersion() {
+        return features.isEmpty() ? 0 : 4;
+    }
+
+    boolean uses(Feature feature) {
+        return features.contains(feature);
+    }
+
+    long lastRequestOf(Trader trader) {
+        return requestsBySession.get(trader.sessionId);
+    }
+
     private void onResponse(Trader trader) {
         int template = Messages.template(message);
-        if (template == OrderAcceptedDecoder.TEMPLATE_ID) {
+        if (template == OrderAcceptedDecoder.TEMPLATE_ID || template == ExtendedOrderAcceptedDecoder.TEMPLATE_ID) {
             OrderAcceptedDecoder order = Messages.read(new OrderAcceptedDecoder(), message);
             openOrders++;
             Market market = marketsById.get(order.instrumentId());
             if (market != null) {
                 trader.quotes.add(new Quote(order.clientOrderId(), market, order.price(), order.quantity()));
+            }
+        } else if (template == QuoteAcceptedDecoder.TEMPLATE_ID) {
+            QuoteAcceptedDecoder accepted = Messages.read(new QuoteAcceptedDecoder(), message);
+            Market market = marketsById.get(accepted.instrumentId());
+            if (market != null && accepted.bids() > 0 && accepted.results(0) > 0) {
+                trader.quotes.add(new Quote(accepted.results(0), market, market.mid, market.lot));
             }
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
             OrderFilledDecoder fill = Messages.read(new OrderFilledDecoder(), message);

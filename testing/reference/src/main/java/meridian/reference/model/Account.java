@@ -1,7 +1,8 @@
 package meridian.reference.model;
 
+import static meridian.reference.model.Numbers.between;
+
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
@@ -9,8 +10,7 @@ import meridian.protocol.sbe.Side;
 final class Account {
     final int id;
     final int clearingSessionId;
-    final int maxOpenOrders;
-    final int maxIcebergs;
+
     final Positions perpetuals;
     private final Memory memory;
     final ById<Funds> fundsByAsset = new ById<>();
@@ -18,6 +18,11 @@ final class Account {
     final Funds collateral = funds(Numbers.MARGIN_ASSET);
     /** In the order in which they were opened. */
     final List<Session> sessions = new ArrayList<>();
+
+    int maxOpenOrders;
+    int maxIcebergs;
+    /** Null while it is off. */
+    Protections.Protection protection;
 
     boolean blocked;
     boolean withdrawalsFrozen;
@@ -48,6 +53,10 @@ final class Account {
         this.clearingSessionId = clearingSessionId;
         this.maxOpenOrders = maxOpenOrders;
         this.maxIcebergs = maxIcebergs;
+    }
+
+    static boolean areInRange(int maxOpenOrders, int maxIcebergs) {
+        return between(maxOpenOrders, 1, 1_000_000) && between(maxIcebergs, 0, 20_000);
     }
 
     List<Session> listening() {
@@ -84,9 +93,19 @@ final class Account {
     List<Order> reduceOnlyOrders(Instrument instrument, Side side) {
         return sessions.stream()
                 .flatMap(session -> session.ordersByRef.values().stream())
+                .filter(order -> order.stage == Order.Stage.ACTIVE)
                 .filter(order -> order.reduceOnly && order.instrument == instrument && order.side == side)
-                .sorted(Comparator.comparingLong(order -> order.id))
+                .sorted(Order.BY_ID)
                 .toList();
+    }
+
+    /** In the order of "Cancelling many". */
+    List<Order> quotes() {
+        return sessions.stream().flatMap(Session::quotes).toList();
+    }
+
+    boolean protectionHasTripped() {
+        return protection != null && protection.tripped;
     }
 
     long equity() {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Side;
 
@@ -17,8 +19,8 @@ final class Cancelling {
     static final int ALL_INSTRUMENTS = 0;
     static final int MAX_PER_RECORD = 10_000;
 
-    private static final Comparator<Order> BY_INSTRUMENT_THEN_ID =
-            Comparator.<Order>comparingInt(order -> order.instrument.id).thenComparingLong(order -> order.id);
+    static final Comparator<Order> BY_INSTRUMENT_THEN_ID =
+            Comparator.<Order>comparingInt(order -> order.instrument.id).thenComparing(Order.BY_ID);
 
     private final Venue venue;
     private final Outputs outputs;
@@ -27,7 +29,8 @@ final class Cancelling {
     private int cancelledInRecord;
     private int mostInRecord;
 
-    private record Job(List<Session> sessions, int instrumentId, CancelReason reason, long begunBy) {
+    private record Job(
+            List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, long begunBy) {
         Account account() {
             return sessions.get(0).account;
         }
@@ -54,10 +57,40 @@ final class Cancelling {
         end(order);
     }
 
-    /** The cancellation is the request's outcome. */
-    void cancelAsRequested(Order order) {
-        outputs.cancelled(order, CancelReason.Requested, true);
+    /** @param outcome whether the order's own session has asked, so that this is its request's outcome */
+    void cancelAsRequested(Order order, boolean outcome) {
+        outputs.cancelled(order, CancelReason.Requested, outcome);
         end(order);
+        cancelPartnerOf(order);
+    }
+
+    /** The order itself may have ended. */
+    void cancelPartnerOf(Order order) {
+        if (order.partner != null) {
+            cancel(order.partner, CancelReason.PairedOrder);
+            order.partner = null;
+        }
+    }
+
+    /** For a quote, whose session is not told. */
+    void withdraw(Order quote) {
+        end(quote);
+    }
+
+    /** Cancels the void orders of one owner after another. Each order is 1 work, and each owner 10 more once it is finished. */
+    <T> void clearAway(List<T> owners, Function<T, List<Order>> ordersOf, Consumer<T> onFinished, int mostWork) {
+        int work = 0;
+        for (int index = 0; index < owners.size() && work < mostWork; index++) {
+            for (Order order : ordersOf.apply(owners.get(index))) {
+                if (work++ >= mostWork) {
+                    venue.count(Case.VOID_ORDERS_LEFT);
+                    return;
+                }
+                cancel(order, order.voidReason(venue));
+            }
+            onFinished.accept(owners.get(index));
+            work += 10;
+        }
     }
 
     void cancelEach(List<Order> orders, CancelReason reason) {
@@ -78,8 +111,16 @@ final class Cancelling {
     }
 
     /** Returns whether the job is finished. If it is not, it joins the queue, except in a liquidation. */
-    boolean cancelMany(List<Session> sessions, int instrumentId, CancelReason reason) {
-        Job job = new Job(sessions, instrumentId, reason, venue.sequence);
+    boolean cancelMany(Session session, int instrumentId, CancelReason reason) {
+        return cancelMany(List.of(session), false, instrumentId, reason);
+    }
+
+    boolean cancelMany(Account account, int instrumentId, CancelReason reason) {
+        return cancelMany(account.sessions, true, instrumentId, reason);
+    }
+
+    private boolean cancelMany(List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason) {
+        Job job = new Job(sessions, wholeAccount, instrumentId, reason, venue.sequence);
         Account account = sessions.isEmpty() ? null : sessions.get(0).account;
         boolean finished = account == null || reason == CancelReason.Liquidation ? workOn(job) : workOn(job, account);
         if (!finished && reason != CancelReason.Liquidation) {
@@ -89,10 +130,10 @@ final class Cancelling {
         return finished;
     }
 
-    /** Whether a job for this one session stands in the way of its mass cancel. A block's job is for an account. */
-    boolean isUnfinished(Session session, int instrumentId) {
+    /** Whether a job of the same breadth stands in the way of the session's mass cancel. */
+    boolean isUnfinished(Session session, boolean wholeAccount, int instrumentId) {
         return queue.stream()
-                .filter(job -> job.reason != CancelReason.AccountBlocked && job.sessions.contains(session))
+                .filter(job -> job.wholeAccount == wholeAccount && job.sessions.contains(session))
                 .anyMatch(job -> instrumentId != ALL_INSTRUMENTS || job.instrumentId == ALL_INSTRUMENTS);
     }
 
@@ -117,7 +158,7 @@ final class Cancelling {
         venue.countIf(cancelledInRecord > 0, Case.CANCEL_JOB_WORKED_ON);
         if (venue.disks.areFull()) {
             mostInRecord = cancelledInRecord + MAX_PER_RECORD;
-            workOn(new Job(venue.sessions.values(), ALL_INSTRUMENTS, CancelReason.DisksFull, venue.sequence));
+            workOn(new Job(venue.sessions.values(), false, ALL_INSTRUMENTS, CancelReason.DisksFull, venue.sequence));
         }
     }
 
@@ -147,7 +188,7 @@ final class Cancelling {
     private boolean workOn(Job job) {
         for (Session session : job.sessions) {
             List<Order> orders = session.ordersOn(job.instrumentId)
-                    .filter(order -> order.id < job.begunBy)
+                    .filter(order -> order.record() < job.begunBy)
                     .sorted(BY_INSTRUMENT_THEN_ID)
                     .toList();
             for (Order order : orders) {

@@ -11,7 +11,12 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateDecoder;
+import meridian.protocol.sbe.AmendAccountDecoder;
+import meridian.protocol.sbe.AmendInstrumentDecoder;
+import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
+import meridian.protocol.sbe.CancelAccountOrderDecoder;
+import meridian.protocol.sbe.CancelAfterDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.ClearingLogonDecoder;
@@ -19,6 +24,7 @@ import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.DiskReportDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
@@ -29,21 +35,26 @@ import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.PrepareRollbackDecoder;
+import meridian.protocol.sbe.ProceedDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
+import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetVersionDecoder;
@@ -71,28 +82,38 @@ public final class Exchange implements RecordHandler {
     private final Liquidation liquidation;
     private final Delisting delisting;
     private final Prices prices;
+    private final Protections protections;
+    private final Timers timers;
+    private final FollowUp followUp;
 
     public Exchange(OutputHandler handler) {
         outputs = new Outputs(venue, handler);
         OpenOrders openOrders = new OpenOrders(venue);
         cancelling = new Cancelling(venue, outputs, openOrders);
         Settlement settlement = new Settlement(venue, outputs, openOrders);
-        Matching matching = new Matching(venue, outputs, cancelling, settlement);
+        protections = new Protections(venue, outputs, cancelling);
+        timers = new Timers(venue, outputs, cancelling, protections);
+        Matching matching = new Matching(venue, outputs, cancelling, settlement, protections);
+        Trading trading = new Trading(venue, outputs, openOrders, cancelling, matching);
+        Stops stops = new Stops(venue, outputs, openOrders, cancelling, trading);
+        OrderChanges changes = new OrderChanges(venue, outputs, cancelling, trading, stops);
+        followUp = new FollowUp(venue, cancelling, stops);
+        Rollback rollback = new Rollback(venue, followUp, protections, timers);
         prices = new Prices(venue, outputs, cancelling);
         membership = new Membership(venue, outputs, cancelling);
         clearing = new Clearing(venue, outputs);
-        governance = new Governance(venue, outputs, cancelling);
+        governance = new Governance(venue, outputs, cancelling, rollback);
         liquidation = new Liquidation(venue, outputs, cancelling, matching, settlement);
         delisting = new Delisting(venue, cancelling, settlement);
-        Trading trading = new Trading(venue, outputs, openOrders, cancelling, matching);
+
         Markets markets = new Markets(venue, outputs, delisting);
         Transfers transfers = new Transfers(venue, outputs);
 
-        requests = new Requests(venue, outputs, trading);
+        requests = new Requests(venue, outputs, changes, timers);
         requests.on(new NewOrderDecoder(), TRADERS, trading::newOrder);
-        requests.on(new CancelOrderDecoder(), TRADERS, trading::cancel);
-        requests.on(new ReplaceOrderDecoder(), TRADERS, trading::replace);
-        requests.on(new MassCancelDecoder(), TRADERS, trading::massCancel);
+        requests.on(new CancelOrderDecoder(), TRADERS, changes::cancel);
+        requests.on(new ReplaceOrderDecoder(), TRADERS, changes::replace);
+        requests.on(new MassCancelDecoder(), TRADERS, changes::massCancel);
         requests.on(new ChangeCredentialDecoder(), OPERATORS, membership::changeCredential);
         requests.on(new DisableSessionDecoder(), OPERATORS, membership::disable);
         requests.thenDone(new ListAssetDecoder(), OPERATORS, markets::listAsset);
@@ -118,7 +139,24 @@ public final class Exchange implements RecordHandler {
         requests.on(new IndexPriceDecoder(), PRICE_SOURCES, prices::indexPrice);
 
         requests.fromVersion(4);
-        requests.thenDone(new PrepareRollbackDecoder(), OPERATORS, request -> governance.prepareRollback());
+        requests.thenDone(new PrepareRollbackDecoder(), OPERATORS, request -> rollback.prepare());
+        requests.on(
+                new ExtendedOrderDecoder(),
+                TRADERS,
+                new ExtendedOrders(venue, outputs, openOrders, trading, stops)::accept);
+        requests.on(new ReplaceStopDecoder(), TRADERS, changes::replace);
+        requests.on(new CancelAccountOrderDecoder(), TRADERS, changes::cancel);
+        requests.on(new ReplaceAccountOrderDecoder(), TRADERS, changes::replace);
+        requests.on(
+                new MassQuoteDecoder(),
+                TRADERS,
+                new MassQuotes(venue, payload, outputs, openOrders, cancelling, trading)::quote);
+        requests.on(new SetProtectionDecoder(), TRADERS, protections::set);
+        requests.on(new CancelAfterDecoder(), TRADERS, timers::set);
+        Amendments amendments = new Amendments(venue, outputs, markets);
+        requests.thenDone(new AmendInstrumentDecoder(), OPERATORS, amendments::amendInstrument);
+        requests.thenDone(new AmendAccountDecoder(), OPERATORS, amendments::amendAccount);
+        requests.thenDone(new AmendSessionDecoder(), OPERATORS, amendments::amendSession);
     }
 
     @Override
@@ -136,9 +174,7 @@ public final class Exchange implements RecordHandler {
             if (votes.reject(venue)) {
                 passOver(kind, session);
             } else if (kind == RecordKind.TICK) {
-                cancelling.onTick();
-                delisting.onTick();
-                liquidation.onTick();
+                onTick();
             } else if (kind == RecordKind.SERVICE) {
                 onService(writerId);
             } else if (session != null) {
@@ -150,6 +186,11 @@ public final class Exchange implements RecordHandler {
                 outputs.rejected(session, rejection);
             }
         }
+        if (venue.firstTriggered != null) {
+            followUp.step(venue.firstTriggered);
+            venue.firstTriggered = null;
+        }
+        protections.afterRecord();
         venue.memory.afterRecord();
         if (session == null || session.account == null) {
             venue.forgetTrust();
@@ -199,6 +240,21 @@ public final class Exchange implements RecordHandler {
         return venue.caseCounts[reached.ordinal()];
     }
 
+    private void onTick() {
+        venue.tags.onTick();
+        timers.clearVoidOrders();
+        cancelling.onTick();
+        followUp.round();
+        delisting.onTick();
+        liquidation.onTick();
+        venue.firstTriggered = null;
+    }
+
+    private void onProceed() {
+        followUp.onProceed();
+        venue.firstTriggered = null;
+    }
+
     private static void passOver(RecordKind kind, Session session) {
         if (kind == RecordKind.REQUEST && session != null) {
             session.requests++;
@@ -245,6 +301,7 @@ public final class Exchange implements RecordHandler {
             case GenesisDecoder.TEMPLATE_ID -> governance.genesis(payload.read(new GenesisDecoder()));
             case NodeAliveDecoder.TEMPLATE_ID -> governance.nodeAlive(nodeId, payload.read(new NodeAliveDecoder()));
             case DiskReportDecoder.TEMPLATE_ID -> governance.diskReport(nodeId, payload.read(new DiskReportDecoder()));
+            case ProceedDecoder.TEMPLATE_ID -> onProceed();
             case RiskAliveDecoder.TEMPLATE_ID ->
                 liquidation.onRiskAlive(payload.read(new RiskAliveDecoder()).seenTime());
             case LiquidateDecoder.TEMPLATE_ID -> liquidation.onProposal(payload.read(new LiquidateDecoder()));

@@ -36,13 +36,13 @@ final class Governance {
     private final Outputs outputs;
     private final Cancelling cancelling;
     private final TreeMap<Integer, Announcement> nodes = new TreeMap<>();
-    /** A clock that stands still during outages. */
-    private long runningNanos;
+    private final Rollback rollback;
 
     private record Announcement(
             int nodeId, long runningNanos, int oldestRules, int newestRules, int heapMegabytes, int newestVersion) {}
 
-    Governance(Venue venue, Outputs outputs, Cancelling cancelling) {
+    Governance(Venue venue, Outputs outputs, Cancelling cancelling, Rollback rollback) {
+        this.rollback = rollback;
         this.venue = venue;
         this.outputs = outputs;
         this.cancelling = cancelling;
@@ -65,7 +65,7 @@ final class Governance {
     }
 
     void onGapBetweenRecords(long nanos) {
-        runningNanos += nanos > Numbers.SECOND ? 0 : nanos;
+        venue.runningNanos += nanos > Numbers.SECOND ? 0 : nanos;
     }
 
     void nodeAlive(int nodeId, NodeAliveDecoder alive) {
@@ -73,18 +73,19 @@ final class Governance {
                 nodeId,
                 new Announcement(
                         nodeId,
-                        runningNanos,
+                        venue.runningNanos,
                         alive.oldestRules(),
                         alive.newestRules(),
                         alive.heapMegabytes(),
                         alive.newestVersion()));
         venue.memory.onHeaps(nodes.values().stream()
-                .filter(node -> venue.witnesses.contains(node.nodeId) || runningNanos - node.runningNanos <= LIVE_NANOS)
+                .filter(node ->
+                        venue.witnesses.contains(node.nodeId) || venue.runningNanos - node.runningNanos <= LIVE_NANOS)
                 .mapToInt(Announcement::heapMegabytes));
     }
 
     void diskReport(int nodeId, DiskReportDecoder report) {
-        venue.disks.onReport(nodeId, report, runningNanos);
+        venue.disks.onReport(nodeId, report, venue.runningNanos);
     }
 
     void setWitness(SetWitnessDecoder request) {
@@ -133,6 +134,8 @@ final class Governance {
         require(between(wanted, venue.finalVersion, venue.finalVersion + 1), RejectReason.VersionOutOfReach);
         if (wanted > venue.version) {
             checkWitnessesAndLiveNodes(last -> last.newestVersion >= wanted, RejectReason.NodeLacksVersion);
+        } else if (wanted < venue.version) {
+            rollback.finish();
         }
         moveTo(wanted);
         venue.rollingBack = false;
@@ -142,11 +145,6 @@ final class Governance {
         require(request.clusterVersion() == venue.version, RejectReason.VersionOutOfReach);
         venue.finalVersion = venue.version;
         venue.rollingBack = false;
-    }
-
-    void prepareRollback() {
-        require(venue.version > venue.finalVersion, RejectReason.VersionOutOfReach);
-        venue.rollingBack = true;
     }
 
     private void moveTo(int clusterVersion) {
@@ -160,7 +158,7 @@ final class Governance {
     private void checkWitnessesAndLiveNodes(Predicate<Announcement> suffices, RejectReason otherwise) {
         Set<Integer> asked = new TreeSet<>(venue.witnesses);
         nodes.values().stream()
-                .filter(node -> runningNanos - node.runningNanos <= LIVE_NANOS)
+                .filter(node -> venue.runningNanos - node.runningNanos <= LIVE_NANOS)
                 .forEach(node -> asked.add(node.nodeId));
         for (int nodeId : asked) {
             Announcement last = nodes.get(nodeId);

@@ -8,12 +8,15 @@ import java.util.stream.LongStream;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
+import meridian.protocol.sbe.InstrumentAmendedDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.QuoteAcceptedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
@@ -103,6 +106,8 @@ public final class HealthWatch implements OutputHandler {
         int template = header.wrap(message, offset).templateId();
         if (template == InstrumentUpdateDecoder.TEMPLATE_ID && holdersByInstrument.containsKey(key)) {
             onPrice(holdersByInstrument.get(key));
+        } else if (template == InstrumentAmendedDecoder.TEMPLATE_ID && holdersByInstrument.containsKey(key)) {
+            holdersByInstrument.get(key).accounts.forEach(this::touch);
         }
         Watched watched = channel == Channel.RESPONSE ? watched(venue.sessions.get(key).account) : null;
         if (watched == null) {
@@ -113,6 +118,12 @@ public final class HealthWatch implements OutputHandler {
                 accepted.wrapAndApplyHeader(message, offset, header);
                 follow(watched, venue.instruments.get(accepted.instrumentId()));
                 watched.risk(accepted.quantity());
+            }
+            case ExtendedOrderAcceptedDecoder.TEMPLATE_ID, QuoteAcceptedDecoder.TEMPLATE_ID -> {
+                // Both begin as an OrderAccepted does.
+                accepted.wrap(message, offset + header.encodedLength(), header.blockLength(), header.version());
+                follow(watched, venue.instruments.get(accepted.instrumentId()));
+                touch(watched);
             }
             case OrderReplacedDecoder.TEMPLATE_ID -> {
                 replaced.wrapAndApplyHeader(message, offset, header);

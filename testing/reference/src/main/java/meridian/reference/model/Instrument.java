@@ -2,8 +2,9 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Numbers.BPS;
 import static meridian.reference.model.Numbers.MILLION;
-import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtLeast;
+import static meridian.reference.model.Rejection.requireAtMost;
 
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -15,6 +16,7 @@ import meridian.protocol.sbe.Side;
 final class Instrument {
     static final long HIGHEST_TIER = 18;
 
+    private static final long LEAST_BAND_TICKS = 0;
     private static final long FRACTIONAL_SLACK = 3_000;
     private static final long MAX_MAINTENANCE_BPS = 5_000;
 
@@ -28,29 +30,35 @@ final class Instrument {
     /** For the funding index, which is in millionths of a price unit. */
     final Multiplier fundingMultiplier;
 
-    final long tick;
-    final long lot;
-    final long minNotional;
-    final long bandBps;
-    final long indexStepBps;
-    final long makerFeeBps;
-    final long takerFeeBps;
-    final long initialMarginBps;
-    final long maintenanceMarginBps;
-    final long liquidationFeeBps;
-    final long tierQuantity;
-    final long impactNotional;
-    final long fundingIntervalSeconds;
-    final long indexTimeoutMillis;
+    final WaitingOrders waiting = new WaitingOrders(this);
     final BookSide bids = new BookSide(Side.Buy);
     final BookSide asks = new BookSide(Side.Sell);
     final LargestHolders largestHolders = new LargestHolders(this);
     /** What every account has in a spot instrument. It stays flat. */
     final Position noPosition = new Position().in(this, null);
 
+    long tick;
+    long lot;
     long maxPrice;
     long maxQuantity;
+    long minNotional;
+    long maxNotional;
+    long bandBps;
+    long makerFeeBps;
+    long takerFeeBps;
+    long initialMarginBps;
+    long maintenanceMarginBps;
+    long liquidationFeeBps;
+    long fundingIntervalSeconds;
+    long indexTimeoutMillis;
+    long indexStepBps;
+    long tierQuantity;
     long maxOpenInterest;
+    long impactNotional;
+    /** The greatest common divisor of all the lots that it has had. */
+    long finestLot;
+
+    int amendments;
     Feeds feeds;
     long feedMessages;
     InstrumentStatus status = InstrumentStatus.Open;
@@ -63,6 +71,9 @@ final class Instrument {
     long reference;
 
     long index;
+    /** 0 before the first. */
+    long lastTrade;
+
     long indexObservedNanos;
     long newestObservationNanos;
     long indexSetNanos;
@@ -78,35 +89,20 @@ final class Instrument {
     long lastFundingNanos;
 
     private final long baseAtomsPerUnit;
-    private final long maxNotional;
+    private final Venue venue;
 
-    Instrument(ListInstrumentDecoder listing, Asset base, Asset quote, int rules, long nowNanos) {
+    Instrument(ListInstrumentDecoder listing, Asset base, Asset quote, Venue venue) {
+        long nowNanos = venue.nowNanos;
+        this.venue = venue;
         this.id = listing.instrumentId();
         this.perpetual = listing.kind() == InstrumentKind.Perpetual;
         this.base = base;
         this.quote = quote;
-        this.rules = rules;
+        this.rules = venue.rules;
         multiplier = Multiplier.tenToThe(quote.decimals - listing.priceDecimals() - listing.quantityDecimals());
         fundingMultiplier = Multiplier.tenToThe(multiplier.exponent() - 6);
         baseAtomsPerUnit = perpetual ? 0 : Numbers.powerOfTen(base.decimals - listing.quantityDecimals());
-        tick = listing.tickSize();
-        lot = listing.lotSize();
-        maxPrice = listing.maxPrice();
-        maxQuantity = listing.maxQuantity();
-        minNotional = listing.minNotional();
-        maxNotional = listing.maxNotional();
-        bandBps = listing.bandBps();
-        indexStepBps = listing.indexStepBps();
-        makerFeeBps = listing.makerFeeBps();
-        takerFeeBps = listing.takerFeeBps();
-        initialMarginBps = listing.initialMarginBps();
-        maintenanceMarginBps = listing.maintenanceMarginBps();
-        liquidationFeeBps = listing.liquidationFeeBps();
-        tierQuantity = listing.tierQuantity();
-        maxOpenInterest = listing.maxOpenInterest();
-        impactNotional = listing.impactNotional();
-        fundingIntervalSeconds = listing.fundingIntervalSeconds();
-        indexTimeoutMillis = listing.indexTimeoutMillis();
+        setTerms(Terms.of(listing));
         index = listing.referencePrice();
         reference = index;
         long observedAt = listing.observedAt();
@@ -114,6 +110,28 @@ final class Instrument {
         newestObservationNanos = indexObservedNanos;
         indexSetNanos = nowNanos;
         lastFundingNanos = nowNanos;
+    }
+
+    void setTerms(Terms terms) {
+        tick = terms.tickSize();
+        lot = terms.lotSize();
+        maxPrice = terms.maxPrice();
+        maxQuantity = terms.maxQuantity();
+        minNotional = terms.minNotional();
+        maxNotional = terms.maxNotional();
+        bandBps = terms.bandBps();
+        makerFeeBps = terms.makerFeeBps();
+        takerFeeBps = terms.takerFeeBps();
+        initialMarginBps = terms.initialMarginBps();
+        maintenanceMarginBps = terms.maintenanceMarginBps();
+        liquidationFeeBps = terms.liquidationFeeBps();
+        fundingIntervalSeconds = terms.fundingIntervalSeconds();
+        indexTimeoutMillis = terms.indexTimeoutMillis();
+        indexStepBps = terms.indexStepBps();
+        tierQuantity = terms.tierQuantity();
+        maxOpenInterest = terms.maxOpenInterest();
+        impactNotional = terms.impactNotional();
+        finestLot = Numbers.big(finestLot).gcd(Numbers.big(lot)).longValueExact();
     }
 
     BookSide side(Side side) {
@@ -150,7 +168,11 @@ final class Instrument {
     }
 
     long maintenanceRate(long quantity) {
-        return Math.min(MAX_MAINTENANCE_BPS, maintenanceMarginBps * (2 + tier(quantity)) / 2);
+        return maintenanceRate(maintenanceMarginBps, tier(quantity));
+    }
+
+    static long maintenanceRate(long listedBps, long tier) {
+        return Math.min(MAX_MAINTENANCE_BPS, listedBps * (2 + tier) / 2);
     }
 
     long margin(long quantity, long rate) {
@@ -175,22 +197,44 @@ final class Instrument {
     }
 
     /** The upper edge for a buy, and the lower for a sell. */
-    long bandEdge(Side side, long widthBps) {
-        long width = Numbers.bps(reference, widthBps);
+    long bandEdge(Side side) {
+        return edge(side, Math.max(Numbers.bps(reference, bandBps), venue.version >= 4 ? LEAST_BAND_TICKS * tick : 0));
+    }
+
+    long closingEdge(Side side) {
+        return edge(side, Numbers.bps(reference, Math.min(bandBps, maintenanceMarginBps / 2)));
+    }
+
+    private long edge(Side side, long width) {
         long ticks = side == Side.Buy ? (reference + width) / tick : Numbers.ceil(reference - width, tick);
         return clampPrice(ticks * tick);
     }
 
     /** For the order at this price and total quantity. */
     void checkTerms(Order order, long price, long priceForMinimum, long quantity) {
-        require(between(price, 1, maxPrice) && price % tick == 0, RejectReason.InvalidPrice);
-        require(between(quantity, 1, maxQuantity) && quantity % lot == 0, RejectReason.InvalidQuantity);
-        long notional = down(price, quantity);
-        require(
-                order.reduceOnly && !order.mayRest() || down(priceForMinimum, quantity) >= minNotional,
-                RejectReason.NotionalTooSmall);
-        require(order.reduceOnly || notional <= maxNotional, RejectReason.NotionalTooLarge);
-        long edge = bandEdge(order.side, bandBps);
-        require(order.buys() ? price <= edge : price >= edge, RejectReason.OutsidePriceBand);
+        checkTermsButTheBand(order, price, priceForMinimum, quantity);
+        long edge = bandEdge(order.side);
+        require(order.buys() ? price <= edge : price >= edge, RejectReason.OutsidePriceBand, edge, price);
+    }
+
+    void checkTermsButTheBand(Order order, long price, long priceForMinimum, long quantity) {
+        boolean released = order.stage == Order.Stage.RELEASED;
+        checkMultiple(price, released ? 1 : tick, maxPrice, RejectReason.InvalidPrice);
+        checkMultiple(
+                quantity, released ? 1 : order.reduceOnly ? finestLot : lot, maxQuantity, RejectReason.InvalidQuantity);
+        venue.countIf(
+                quantity % lot != 0 || price % tick != 0,
+                released ? Case.RELEASED_OFF_TICK_OR_LOT : Case.REDUCING_BY_FINEST_LOT);
+        if (!order.reduceOnly || order.mayRest()) {
+            requireAtLeast(down(priceForMinimum, quantity), minNotional, RejectReason.NotionalTooSmall);
+        }
+        if (!order.reduceOnly) {
+            requireAtMost(down(price, quantity), maxNotional, RejectReason.NotionalTooLarge);
+        }
+    }
+
+    private static void checkMultiple(long value, long unit, long most, RejectReason otherwise) {
+        requireAtMost(value, most, otherwise);
+        require(value > 0 && value % unit == 0, otherwise, unit, value);
     }
 }

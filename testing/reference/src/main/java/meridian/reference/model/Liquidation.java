@@ -180,7 +180,7 @@ final class Liquidation {
 
     /** Returns whether none remains. */
     private boolean cancelOrders(Account account) {
-        return cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.Liquidation);
+        return cancelling.cancelMany(account, Cancelling.ALL_INSTRUMENTS, CancelReason.Liquidation);
     }
 
     private static boolean isBelowHalf(Account account) {

@@ -4,8 +4,10 @@ import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
@@ -24,16 +26,13 @@ import meridian.protocol.sbe.SetLimitsDecoder;
 /** Operators' requests about assets, instruments and the room on their books (section 9). */
 final class Markets {
     private static final Pattern SYMBOL = Pattern.compile("(?![0-9]+\\x00*\\z)[A-Z0-9.-]+\\x00*");
-    private static final long MAX_PRICE_OR_QUANTITY = 1_000_000_000_000L;
-    private static final long MAX_OPEN_INTEREST = 1_000_000_000_000_000L;
-    private static final long MAX_NOTIONAL = 100_000_000_000_000_000L;
-    private static final BigDecimal BUDGET = BigDecimal.valueOf(5 * MAX_NOTIONAL);
+    private static final BigDecimal BUDGET = BigDecimal.valueOf(5 * Terms.MAX_NOTIONAL);
 
     private final Venue venue;
     private final Outputs outputs;
     private final Delisting delisting;
     private final Set<String> assetSymbols = new HashSet<>();
-    private final Set<String> instrumentSymbols = new HashSet<>();
+    private final Map<String, Instrument> newestBySymbol = new HashMap<>();
 
     Markets(Venue venue, Outputs outputs, Delisting delisting) {
         this.venue = venue;
@@ -58,22 +57,29 @@ final class Markets {
         require(between(id, 1, Numbers.MAX_SMALL_ID) && Numbers.isKnown(listing.kind()), RejectReason.InvalidField);
         String symbol = validSymbol(listing::symbol);
         require(!venue.instruments.containsKey(id), RejectReason.AlreadyExists);
-        require(!instrumentSymbols.contains(symbol), RejectReason.DuplicateSymbol);
+        Instrument namesake = newestBySymbol.get(symbol);
+        require(namesake == null || (namesake.finished && venue.finalVersion >= 4), RejectReason.DuplicateSymbol);
         boolean spot = listing.kind() == InstrumentKind.Spot;
         Asset quote = venue.asset(listing.quoteAssetId());
         Asset base = spot ? venue.asset(listing.baseAssetId()) : null;
-        require(withinCommonLimits(listing, quote), RejectReason.InvalidField);
+        int exponent = quote.decimals - listing.priceDecimals() - listing.quantityDecimals();
+        require(between(exponent, -6, 12) && (exponent >= 0 || quote.decimals >= 6), RejectReason.InvalidField);
         require(
-                spot ? withinSpotLimits(listing, base, quote) : withinPerpetualLimits(listing),
+                spot
+                        ? base != quote && between(listing.quantityDecimals(), base.decimals - 6, base.decimals)
+                        : quote.id == Numbers.MARGIN_ASSET,
+                RejectReason.InvalidField);
+        require(
+                Terms.of(listing).areWithinLimits(!spot, Multiplier.tenToThe(exponent), listing.referencePrice()),
                 RejectReason.InvalidField);
 
-        Instrument instrument = new Instrument(listing, base, quote, venue.rules, venue.nowNanos);
+        Instrument instrument = new Instrument(listing, base, quote, venue);
         List<Integer> named = feedIds(listing::feeds);
         instrument.feeds = new Feeds(
                 venue, named.isEmpty() ? enabledFeeds() : named, listing.quorum(), listing.allowFewerFeeds(), !spot);
         checkBudget(claim(instrument), Case.LISTING_BEYOND_BUDGET);
         venue.memory.take(counts -> counts.perpetuals += spot ? 0 : 1);
-        instrumentSymbols.add(symbol);
+        newestBySymbol.put(symbol, instrument);
         venue.instruments.put(id, instrument);
         outputs.instrumentUpdate(instrument);
     }
@@ -89,6 +95,7 @@ final class Markets {
                     Case.DELISTING_ON_UNTRUSTED_INDEX);
         }
         instrument.status = request.status();
+        venue.lookAtSources(instrument);
         if (instrument.status == InstrumentStatus.Delisted) {
             delisting.begin(instrument);
         }
@@ -110,18 +117,26 @@ final class Markets {
         long price = request.maxPrice() != 0 ? request.maxPrice() : instrument.maxPrice;
         long quantity = request.maxQuantity() != 0 ? request.maxQuantity() : instrument.maxQuantity;
         long openInterest = request.maxOpenInterest() != 0 ? request.maxOpenInterest() : instrument.maxOpenInterest;
+        require(price % instrument.tick == 0 && quantity >= instrument.lot, RejectReason.InvalidField);
+        checkNewLimits(instrument, price, quantity, openInterest);
+        venue.countIf(price > instrument.maxPrice, Case.CEILING_RAISED);
+        instrument.maxPrice = price;
+        instrument.maxQuantity = quantity;
+        instrument.maxOpenInterest = openInterest;
+    }
+
+    void checkNewLimits(Instrument instrument, long price, long quantity, long openInterest) {
         require(
-                between(price, instrument.maxPrice, MAX_PRICE_OR_QUANTITY)
-                        && price % instrument.tick == 0
-                        && between(quantity, instrument.lot, MAX_PRICE_OR_QUANTITY)
+                between(price, instrument.maxPrice, Terms.MAX_PRICE_OR_QUANTITY)
+                        && quantity <= Terms.MAX_PRICE_OR_QUANTITY
                         && instrument
                                         .multiplier
                                         .upUnbounded(price, quantity)
-                                        .compareTo(BigDecimal.valueOf(MAX_NOTIONAL))
+                                        .compareTo(BigDecimal.valueOf(Terms.MAX_NOTIONAL))
                                 <= 0,
                 RejectReason.InvalidField);
         if (instrument.perpetual) {
-            require(between(openInterest, quantity, MAX_OPEN_INTEREST), RejectReason.InvalidField);
+            require(between(openInterest, quantity, Terms.MAX_OPEN_INTEREST), RejectReason.InvalidField);
             venue.check(
                     openInterest >= instrument.openInterest,
                     RejectReason.OpenInterestLimit,
@@ -137,10 +152,6 @@ final class Markets {
                     instrument.multiplier.upUnbounded(price, openInterest).subtract(claim(instrument)),
                     Case.LIMITS_BEYOND_BUDGET);
         }
-        venue.countIf(price > instrument.maxPrice, Case.CEILING_RAISED);
-        instrument.maxPrice = price;
-        instrument.maxQuantity = quantity;
-        instrument.maxOpenInterest = openInterest;
     }
 
     private static List<Integer> feedIds(IntUnaryOperator inPlace) {
@@ -174,45 +185,6 @@ final class Markets {
         }
         require(SYMBOL.matcher(symbol).matches(), RejectReason.InvalidField);
         return symbol.toString();
-    }
-
-    private static boolean withinCommonLimits(ListInstrumentDecoder listing, Asset quote) {
-        int exponent = quote.decimals - listing.priceDecimals() - listing.quantityDecimals();
-        return between(exponent, -6, 12)
-                && (exponent >= 0 || quote.decimals >= 6)
-                && listing.tickSize() > 0
-                && listing.lotSize() > 0
-                && between(listing.maxPrice(), 1, MAX_PRICE_OR_QUANTITY)
-                && listing.maxPrice() % listing.tickSize() == 0
-                && between(listing.maxQuantity(), listing.lotSize(), MAX_PRICE_OR_QUANTITY)
-                && Multiplier.tenToThe(exponent)
-                                .upUnbounded(listing.maxPrice(), listing.maxQuantity())
-                                .compareTo(BigDecimal.valueOf(MAX_NOTIONAL))
-                        <= 0
-                && between(listing.minNotional(), 0, listing.maxNotional())
-                && between(listing.referencePrice(), listing.tickSize(), listing.maxPrice())
-                && between(listing.bandBps(), 1, 9_000)
-                && between(listing.indexStepBps(), 1, 10_000)
-                && between(listing.takerFeeBps(), 0, 1_000)
-                && Math.abs(listing.makerFeeBps()) <= listing.takerFeeBps();
-    }
-
-    private static boolean withinSpotLimits(ListInstrumentDecoder listing, Asset base, Asset quote) {
-        return base != quote && between(listing.quantityDecimals(), base.decimals - 6, base.decimals);
-    }
-
-    private static boolean withinPerpetualLimits(ListInstrumentDecoder listing) {
-        return listing.quoteAssetId() == Numbers.MARGIN_ASSET
-                && between(listing.maintenanceMarginBps(), 10, 5_000)
-                && listing.maintenanceMarginBps() >= 4 * listing.takerFeeBps()
-                && between(listing.initialMarginBps(), listing.maintenanceMarginBps() + 1, 10_000)
-                && between(listing.liquidationFeeBps(), 0, 1_000)
-                && between(listing.fundingIntervalSeconds(), 1, 28_800)
-                && listing.indexTimeoutMillis() > 0
-                && between(listing.impactNotional(), 1, MAX_NOTIONAL)
-                && listing.tierQuantity() > 0
-                && listing.tierQuantity() % listing.lotSize() == 0
-                && between(listing.maxOpenInterest(), listing.maxQuantity(), MAX_OPEN_INTEREST);
     }
 
     private void checkBudget(BigDecimal more, Case failure) {

@@ -19,12 +19,14 @@ final class Matching {
     private final Outputs outputs;
     private final Cancelling cancelling;
     private final Settlement settlement;
+    private final Protections protections;
     /** The icebergs that the incoming order has caused to be refilled. */
     private final Set<Order> refilled = new HashSet<>();
     /** That the incoming order has had. */
     private int meetings;
 
-    Matching(Venue venue, Outputs outputs, Cancelling cancelling, Settlement settlement) {
+    Matching(Venue venue, Outputs outputs, Cancelling cancelling, Settlement settlement, Protections protections) {
+        this.protections = protections;
         this.venue = venue;
         this.outputs = outputs;
         this.cancelling = cancelling;
@@ -51,6 +53,12 @@ final class Matching {
      * @param wanted the most that the next execution may be for, given its price
      */
     CancelReason match(Order incoming, LongUnaryOperator wanted) {
+        CancelReason stopped = meet(incoming, wanted);
+        protections.afterLastMeeting();
+        return stopped;
+    }
+
+    private CancelReason meet(Order incoming, LongUnaryOperator wanted) {
         refilled.clear();
         meetings = 0;
         while (incoming.open > 0) {
@@ -62,9 +70,10 @@ final class Matching {
                 return CancelReason.MatchLimit;
             }
             meetings++;
-            if (resting.hasLapsed()) {
-                venue.count(Case.LAPSED_AT_MEETING);
-                cancelling.cancel(resting, CancelReason.MarkMoved);
+            CancelReason voidReason = resting.voidReason(venue);
+            if (voidReason != null) {
+                venue.count(voidReason == CancelReason.MarkMoved ? Case.LAPSED_AT_MEETING : Case.VOID_AT_MEETING);
+                cancelling.cancel(resting, voidReason);
             } else if (resting.account == incoming.account) {
                 if (incoming.selfTradeRule != SelfTradeRule.CancelIncoming) {
                     cancelling.cancel(resting, CancelReason.SelfTrade);
@@ -112,13 +121,15 @@ final class Matching {
             venue.count(Case.TRADE_MOVES_SPOT_BAND);
             instrument.reference = maker.price;
         }
+        instrument.lastTrade = venue.version >= 4 ? maker.price : 0;
         return settlement.execution(maker.price, quantity, maker.notionalAsMaker(quantity));
     }
 
     private void settle(Order maker, Order taker, Execution execution) {
         Instrument instrument = maker.instrument;
         boolean liquidation = taker.session == null;
-        long makerFeeBps = liquidation ? Math.max(0, instrument.makerFeeBps) : instrument.makerFeeBps;
+        long makerFeeBps = liquidation ? Math.max(0, maker.makerFeeBps()) : maker.makerFeeBps();
+        venue.countIf(maker.heldFeeBps < instrument.makerFeeBps, Case.MAKER_PAYS_HELD_RATE);
         settlement.fill(maker, Liquidity.Maker, execution, makerFeeBps);
         settlement.coverAfterFill(maker);
         if (liquidation) {
@@ -127,6 +138,11 @@ final class Matching {
             settlement.fill(taker, Liquidity.Taker, execution, instrument.takerFeeBps);
             settlement.coverAfterFill(taker);
         }
+        protections.count(maker, execution.notional());
+        venue.countIf(maker.partner != null || taker.partner != null, Case.PAIR_ENDED_BY_EXECUTION);
+        cancelling.cancelPartnerOf(maker);
+        cancelling.cancelPartnerOf(taker);
+        venue.lookAtSources(instrument);
     }
 
     private void rest(Order order) {

@@ -3,7 +3,6 @@ package meridian.reference.model;
 import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
-import java.util.List;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
@@ -46,7 +45,7 @@ final class Membership {
 
     void logOut(Session session) {
         if (session.loggedIn && session.cancelOnDisconnect) {
-            cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.Disconnected);
+            cancelling.cancelMany(session, Cancelling.ALL_INSTRUMENTS, CancelReason.Disconnected);
         }
         endLogin(session);
     }
@@ -55,8 +54,7 @@ final class Membership {
         int id = request.accountId();
         int clearingSessionId = request.clearingSessionId();
         boolean inRange = between(id, 1, Numbers.MAX_LARGE_ID)
-                && between(request.maxOpenOrders(), 1, 1_000_000)
-                && between(request.maxIcebergs(), 0, 20_000);
+                && Account.areInRange(request.maxOpenOrders(), request.maxIcebergs());
         require(inRange, RejectReason.InvalidField);
         require(!venue.accounts.containsKey(id), RejectReason.AlreadyExists);
         require(clearingSessionId == 0 || venue.isClearingSession(clearingSessionId), RejectReason.UnknownSession);
@@ -73,14 +71,18 @@ final class Membership {
     }
 
     void openSession(OpenSessionDecoder request) {
+        if (request.readOnly() != Flag.No || request.keyNonce() != 0) {
+            venue.requireFinal(4);
+            require(
+                    Numbers.isKnown(request.readOnly()) && request.kind() == SessionKind.Trader,
+                    RejectReason.InvalidField);
+        }
         int id = request.sessionId();
         boolean inRange = between(id, 1, Numbers.MAX_LARGE_ID)
                 && Numbers.isKnown(request.kind())
-                && Numbers.isKnown(request.cancelOnDisconnect())
-                && between(request.ordersPerSecond(), 0, Numbers.SECOND)
                 && Numbers.isKnown(request.ordersOnly())
-                && request.burst() >= 1
-                && between(request.firmBps(), 0, 9_000);
+                && Session.areInRange(
+                        request.cancelOnDisconnect(), request.ordersPerSecond(), request.burst(), request.firmBps());
         require(inRange, RejectReason.InvalidField);
         require(!venue.sessions.containsKey(id), RejectReason.AlreadyExists);
         Account account = request.kind() == SessionKind.Trader ? venue.account(request.accountId()) : null;
@@ -107,6 +109,7 @@ final class Membership {
         }
         if (account != null) {
             account.sessions.add(session);
+            session.readOnly = request.readOnly() == Flag.Yes;
             session.ordersOnly = request.ordersOnly() == Flag.Yes;
             Statement statement = Statement.of(venue, account);
             if (!session.ordersOnly && !statement.isEmpty()) {
@@ -138,7 +141,7 @@ final class Membership {
             outputs.statement(session, Statement.of(venue, session.account));
         }
         if (session.disabled) {
-            cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.SessionDisabled);
+            cancelling.cancelMany(session, Cancelling.ALL_INSTRUMENTS, CancelReason.SessionDisabled);
             endLogin(session);
             session.locked = true;
         }
@@ -149,7 +152,7 @@ final class Membership {
         require(Numbers.isKnown(request.blocked()), RejectReason.InvalidField);
         account.blocked = request.blocked() == Flag.Yes;
         if (account.blocked) {
-            cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.AccountBlocked);
+            cancelling.cancelMany(account, Cancelling.ALL_INSTRUMENTS, CancelReason.AccountBlocked);
         }
     }
 

@@ -16,6 +16,11 @@ final class Memory {
     static final class Counts {
         long mostOrders;
         long mostHoldings;
+        long mostWaiting;
+        long mostTags;
+        long mostExpiring;
+        long highestProtectedId;
+        long highestTimedId;
         long transfers;
         long transferTexts;
         long accounts;
@@ -28,6 +33,9 @@ final class Memory {
         long footprint() {
             return 650 * mostOrders
                     + 160 * mostHoldings
+                    + 256 * mostWaiting
+                    + 160 * mostTags
+                    + 64 * (mostExpiring + highestProtectedId + highestTimedId)
                     + 96 * transfers
                     + 96 * transferTexts
                     + 256 * accounts
@@ -40,6 +48,11 @@ final class Memory {
             Counts copy = new Counts();
             copy.mostOrders = mostOrders;
             copy.mostHoldings = mostHoldings;
+            copy.mostWaiting = mostWaiting;
+            copy.mostTags = mostTags;
+            copy.mostExpiring = mostExpiring;
+            copy.highestProtectedId = highestProtectedId;
+            copy.highestTimedId = highestTimedId;
             copy.transfers = transfers;
             copy.transferTexts = transferTexts;
             copy.accounts = accounts;
@@ -74,6 +87,27 @@ final class Memory {
         apply(change);
     }
 
+    /** For a tag, an expiry, a protection or a timer. */
+    void checkExtra(Consumer<Counts> change) {
+        long footprint = after(change).footprint();
+        venue.check(
+                footprint == counts.footprint() || footprint <= room() * 14 / 16,
+                RejectReason.VenueFull,
+                Case.NO_MEMORY_FOR_EXTRA);
+    }
+
+    void takeExtra(Consumer<Counts> change) {
+        checkExtra(change);
+        apply(change);
+    }
+
+    void forgetPassingState() {
+        counts.mostWaiting = 0;
+        counts.mostExpiring = 0;
+        counts.highestProtectedId = 0;
+        counts.highestTimedId = 0;
+    }
+
     void checkOrder(Order order) {
         long footprint = after(accepting(order)).footprint();
         venue.countIf(footprint == counts.footprint() && footprint > room(), Case.ORDER_NEEDS_NO_MEMORY);
@@ -84,15 +118,24 @@ final class Memory {
                 Case.NO_MEMORY_FOR_ORDER);
     }
 
-    /** The order must not yet be counted as open. */
+    /** The order must not yet be counted as open, unless it is being released. */
     Consumer<Counts> accepting(Order order) {
         boolean newHolding = order.instrument.perpetual
                 ? order.position.exposure() == 0
                 : order.gainedAssetId() != Numbers.MARGIN_ASSET;
+        boolean newPlace = order.waits() || (order.mayRest() && order.stage == Order.Stage.ACTIVE);
         return next -> {
-            next.mostOrders = Math.max(next.mostOrders, order.mayRest() ? venue.openOrders + 1 : 0);
-            next.mostHoldings = Math.max(next.mostHoldings, holdings + (newHolding ? 1 : 0));
+            next.mostOrders = Math.max(next.mostOrders, newPlace ? venue.openOrders + 1 : 0);
+            if (order.waits()) {
+                next.mostWaiting = Math.max(next.mostWaiting, venue.waitingOrders + 1);
+            } else {
+                next.mostHoldings = Math.max(next.mostHoldings, holdings + (newHolding ? 1 : 0));
+            }
         };
+    }
+
+    Consumer<Counts> oneMoreExpiring() {
+        return next -> next.mostExpiring = Math.max(next.mostExpiring, venue.expiring.size() + 1);
     }
 
     /** Follows whatever may have begun or ended an exposure. */
@@ -119,7 +162,7 @@ final class Memory {
         return next;
     }
 
-    private long room() {
+    long room() {
         return heap * (1 << 20) * 2 / 5;
     }
 }

@@ -1,6 +1,7 @@
 package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtMost;
 
 import meridian.protocol.sbe.RejectReason;
 
@@ -23,17 +24,27 @@ final class OpenOrders {
 
     void checkRoomFor(Order order) {
         Account account = order.account;
-        require(account.openOrders < account.maxOpenOrders, RejectReason.TooManyOpenOrders);
-        require(account.openOrders < 10_000 || account.isHealthy(), RejectReason.TooManyOpenOrders);
-        venue.check(
-                !order.reduceOnly || order.position.reduceOnlyOrders < MAX_REDUCE_ONLY,
+        requireAtMost(account.openOrders + 1, account.maxOpenOrders, RejectReason.TooManyOpenOrders);
+        require(
+                account.openOrders < 10_000 || account.isHealthy(),
                 RejectReason.TooManyOpenOrders,
-                Case.REDUCE_ONLY_ORDERS_AT_LIMIT);
+                10_000,
+                account.openOrders + 1);
+        if (!order.waits()) {
+            checkRoomToReduce(order);
+        }
         venue.check(venue.openOrders < venue.capacity, RejectReason.VenueFull, Case.VENUE_FULL_FOR_ALL);
         venue.check(
                 account.openOrders < LARGE_ACCOUNT || venue.openOrders < venue.capacity * 3 / 4,
                 RejectReason.VenueFull,
                 Case.VENUE_FULL_FOR_LARGE_ACCOUNTS);
+    }
+
+    void checkRoomToReduce(Order order) {
+        if (order.reduceOnly && order.mayRest()) {
+            venue.countIf(order.position.reduceOnlyOrders >= MAX_REDUCE_ONLY, Case.REDUCE_ONLY_ORDERS_AT_LIMIT);
+            requireAtMost(order.position.reduceOnlyOrders + 1, MAX_REDUCE_ONLY, RejectReason.TooManyOpenOrders);
+        }
     }
 
     void add(Order order) {
@@ -45,12 +56,48 @@ final class OpenOrders {
             order.account.icebergs++;
             venue.icebergs.add(order);
         }
+        if (order.waits()) {
+            order.instrument.waiting.add(order);
+            venue.waitingOrders++;
+        }
+        if (order.expiresAt != 0) {
+            venue.memory.apply(venue.memory.oneMoreExpiring());
+            venue.expiring.add(order);
+        }
+        venue.quotes += order.isQuote() ? 1 : 0;
+        order.reserve();
+        venue.memory.recount(order.position);
+    }
+
+    void stopWaiting(Order order) {
+        order.instrument.waiting.remove(order);
+        venue.waitingOrders--;
+        order.stage = Order.Stage.RELEASED;
+    }
+
+    /** For a released order that has passed its checks. */
+    void activate(Order order) {
+        venue.memory.apply(venue.memory.accepting(order));
+        order.stage = Order.Stage.ACTIVE;
         order.reserve();
         venue.memory.recount(order.position);
     }
 
     /** For an order that has nothing open any more. */
     void remove(Order order) {
+        if (order.waits()) {
+            stopWaiting(order);
+        }
+        if (order.partner != null) {
+            order.partner.partner = null;
+        }
+        if (order.expiresAt != 0) {
+            venue.expiring.remove(order);
+        }
+        if (order.tag != null) {
+            venue.tags.onOrderEnded(order.tag);
+        }
+        venue.quotes -= order.isQuote() ? 1 : 0;
         order.session.remove(order);
         order.account.openOrders--;
         venue.openOrders--;

@@ -1,10 +1,25 @@
 package meridian.reference.model;
 
+import java.util.Comparator;
+import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 
 final class Order {
+    /** A quote's ID is its record's number, and this much for each step of its entry's number. */
+    static final long ID_PER_ENTRY = 100_000_000_000_000_000L;
+
+    static final Comparator<Order> BY_ID =
+            Comparator.comparingLong(Order::record).thenComparingLong(order -> order.id);
+
+    enum Stage {
+        WAITING,
+        /** It waits no longer, and is being checked. */
+        RELEASED,
+        ACTIVE
+    }
+
     final long id;
     final Account account;
     final Instrument instrument;
@@ -18,6 +33,18 @@ final class Order {
     TimeInForce timeInForce = TimeInForce.ImmediateOrCancel;
     SelfTradeRule selfTradeRule = SelfTradeRule.CancelResting;
     boolean reduceOnly;
+    boolean atMarket;
+    Stage stage = Stage.ACTIVE;
+    /** Null unless it is, or was, a stop. */
+    WaitingOrders.TriggerQueue queue;
+
+    long trigger;
+    Order partner;
+    Tags.Tag tag;
+    /** 0 for never. */
+    long expiresAt;
+
+    long heldFeeBps;
     long display;
     long price;
     long reservedMark;
@@ -49,6 +76,19 @@ final class Order {
         return new Order(id, account, instrument, account.position(instrument).closingSide(), price, quantity);
     }
 
+    /** The number of the record that created it. */
+    long record() {
+        return isQuote() ? id % ID_PER_ENTRY : id;
+    }
+
+    boolean isQuote() {
+        return id >= ID_PER_ENTRY;
+    }
+
+    boolean waits() {
+        return stage == Stage.WAITING;
+    }
+
     boolean buys() {
         return side == Side.Buy;
     }
@@ -68,7 +108,8 @@ final class Order {
     }
 
     /** For a trader's order, once its session and time in force are set, and before it counts against its account. */
-    void setReservedMark(Venue venue) {
+    void setReservation(Venue venue) {
+        heldFeeBps = instrument.takerFeeBps;
         reservedMark = buys() ? Math.min(price, instrument.mark()) : Math.max(price, instrument.mark());
         if (instrument.perpetual && mayRest()) {
             long room = Numbers.bps(reservedMark, session.firmBps);
@@ -80,7 +121,28 @@ final class Order {
         }
     }
 
-    boolean hasLapsed() {
+    /** Section 15. Null unless this open order is void. */
+    CancelReason voidReason(Venue venue) {
+        if (venue.rollingBack && (isQuote() || expiresAt != 0 || session.timerNanos != 0)) {
+            return CancelReason.RulesChanged;
+        }
+        if (expiresAt != 0 && venue.nowNanos > expiresAt) {
+            return CancelReason.Expired;
+        }
+        if (session.timerHasRunOut(venue)) {
+            return CancelReason.TimerExpired;
+        }
+        if (isQuote() && account.protectionHasTripped()) {
+            return CancelReason.Protection;
+        }
+        return stage == Stage.ACTIVE && hasLapsed() ? CancelReason.MarkMoved : null;
+    }
+
+    long makerFeeBps() {
+        return Math.min(instrument.makerFeeBps, heldFeeBps);
+    }
+
+    private boolean hasLapsed() {
         long mark = instrument.mark();
         long against = buys() ? reservedMark - mark : mark - reservedMark;
         return instrument.perpetual && against > Numbers.bps(mark, instrument.maintenanceMarginBps / 2);
@@ -100,21 +162,22 @@ final class Order {
             return instrument.baseAtoms(open);
         }
         long notional = instrument.up(price, open);
-        long fee = Numbers.bps(notional, instrument.takerFeeBps);
+        long fee = Numbers.bps(notional, heldFeeBps);
         return fee + (instrument.perpetual ? instrument.up(Math.abs(price - reservedMark), open) : notional);
     }
 
-    /** Changes the terms of an order whose claim on its account is counted. */
-    void amend(long newPrice, long newOpen, long newReservedMark) {
+    /** Changes the terms of an order whose claim on its account is counted. It takes the other's reserved mark and held rate. */
+    void amend(long newPrice, long newOpen, Order reserving) {
         release();
         price = newPrice;
         open = newOpen;
-        reservedMark = newReservedMark;
+        reservedMark = reserving.reservedMark;
+        heldFeeBps = reserving.heldFeeBps;
         reserve();
     }
 
     void lowerTo(long newOpen) {
-        amend(price, newOpen, reservedMark);
+        amend(price, newOpen, this);
     }
 
     void reserve() {
@@ -131,7 +194,7 @@ final class Order {
     }
 
     private void count(int sign) {
-        if (session == null || open == 0) {
+        if (session == null || open == 0 || stage != Stage.ACTIVE) {
             return;
         }
         account.change(heldAssetId(), 0, sign * hold());

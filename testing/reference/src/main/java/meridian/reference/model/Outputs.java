@@ -14,7 +14,11 @@ import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
 import meridian.protocol.sbe.DoneEncoder;
+import meridian.protocol.sbe.DoneForOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentUpdateEncoder;
 import meridian.protocol.sbe.LiquidatedEncoder;
 import meridian.protocol.sbe.Liquidity;
@@ -26,14 +30,21 @@ import meridian.protocol.sbe.OrderAcceptedEncoder;
 import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
+import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.PositionChangedEncoder;
+import meridian.protocol.sbe.ProtectionTrippedEncoder;
+import meridian.protocol.sbe.QuoteAcceptedEncoder;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedEncoder;
 import meridian.protocol.sbe.StatementStartEncoder;
+import meridian.protocol.sbe.StopReplacedEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Encodes and numbers the outputs of section 2. Only an {@code outcome} carries its request's client order ID. */
 final class Outputs {
+    private static final boolean NAMES_LIMITS = false;
+
     private final Venue venue;
     private final OutputHandler handler;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
@@ -78,7 +89,9 @@ final class Outputs {
                         .time(venue.nowNanos)
                         .clientOrderId(session.requests)
                         .reason(rejection.reason)
-                        .detail(rejection.detail));
+                        .detail(rejection.detail)
+                        .allowed(NAMES_LIMITS ? rejection.allowed : 0)
+                        .actual(NAMES_LIMITS ? rejection.actual : 0));
     }
 
     void done(Session session) {
@@ -105,6 +118,85 @@ final class Outputs {
                         .quantity(order.open));
     }
 
+    void accepted(Order order, ExtendedOrderDecoder request) {
+        respond(
+                order.session,
+                new ExtendedOrderAcceptedEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .clientOrderId(order.session.requests)
+                        .instrumentId((short) order.instrument.id)
+                        .side(order.side)
+                        .price(order.price)
+                        .quantity(order.open)
+                        .triggerKind(request.triggerKind())
+                        .triggerSource(request.triggerSource())
+                        .triggerPrice(request.triggerPrice())
+                        .pairedWith(request.pairedWith())
+                        .expiresAt(request.expiresAt())
+                        .quoteAmount(request.quoteAmount())
+                        .tag(request.tag()));
+    }
+
+    /** @param refusal null if there is none */
+    void triggered(Order order, RejectReason refusal) {
+        OrderTriggeredEncoder message = new OrderTriggeredEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sequence(venue.sequence)
+                .time(venue.nowNanos)
+                .clientOrderId(0)
+                .orderRef(order.ref)
+                .price(order.price)
+                .quantity(order.open);
+        buffer.putByte(message.offset() + OrderTriggeredEncoder.refusalEncodingOffset(), (byte)
+                (refusal == null ? 0 : refusal.value()));
+        respond(order.session, message);
+    }
+
+    void doneForOrder(Session sender, Order order) {
+        respond(
+                sender,
+                new DoneForOrderEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .clientOrderId(sender.requests)
+                        .orderRef(order.ref)
+                        .sessionId(order.session.id));
+    }
+
+    void quoteAccepted(Session session, Instrument instrument, int bids, long[] results) {
+        QuoteAcceptedEncoder message = new QuoteAcceptedEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sequence(venue.sequence)
+                .time(venue.nowNanos)
+                .clientOrderId(session.requests)
+                .instrumentId((short) instrument.id)
+                .bids((short) bids)
+                .asks((short) (results.length - bids));
+        for (int index = 0; index < results.length; index++) {
+            message.results(index, results[index]);
+        }
+        send(
+                Channel.RESPONSE,
+                session.id,
+                ++session.responses,
+                QuoteAcceptedEncoder.resultsEncodingOffset() + Long.BYTES * results.length);
+    }
+
+    void protectionTripped(Session session, Protections.Protection protection) {
+        respond(
+                session,
+                new ProtectionTrippedEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .clientOrderId(0)
+                        .fills(protection.fills)
+                        .notional(protection.notional));
+    }
+
     void cancelled(Order order, CancelReason reason, boolean outcome) {
         respond(
                 order.session,
@@ -118,19 +210,35 @@ final class Outputs {
                         .reason(reason));
     }
 
-    void replaced(Order order, boolean keptPlace) {
+    void replaced(Order order, boolean keptPlace, boolean outcome) {
         respond(
                 order.session,
                 new OrderReplacedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
-                        .clientOrderId(order.session.requests)
+                        .clientOrderId(outcome ? order.session.requests : 0)
                         .orderRef(order.ref)
                         .price(order.price)
                         .quantity(order.filled + order.open)
                         .openQuantity(order.open)
                         .keptPlace(keptPlace ? Flag.Yes : Flag.No));
+    }
+
+    void stopReplaced(Order order, boolean outcome) {
+        respond(
+                order.session,
+                new StopReplacedEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .clientOrderId(outcome ? order.session.requests : 0)
+                        .orderRef(order.ref)
+                        .price(order.price)
+                        .quantity(order.open)
+                        .openQuantity(order.open)
+                        .keptPlace(Flag.No)
+                        .triggerPrice(order.trigger));
     }
 
     void massCancelled(Session session, int count, boolean unfinished) {
@@ -361,6 +469,36 @@ final class Outputs {
                         .fundingIndex(instrument.fundingIndex));
     }
 
+    void instrumentAmended(Instrument instrument) {
+        publish(
+                instrument,
+                new InstrumentAmendedEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .instrumentId((short) instrument.id)
+                        .number(instrument.feedMessages + 1)
+                        .amendments(instrument.amendments)
+                        .tickSize(instrument.tick)
+                        .lotSize(instrument.lot)
+                        .maxPrice(instrument.maxPrice)
+                        .maxQuantity(instrument.maxQuantity)
+                        .minNotional(instrument.minNotional)
+                        .maxNotional(instrument.maxNotional)
+                        .bandBps((short) instrument.bandBps)
+                        .makerFeeBps((short) instrument.makerFeeBps)
+                        .takerFeeBps((short) instrument.takerFeeBps)
+                        .initialMarginBps((short) instrument.initialMarginBps)
+                        .maintenanceMarginBps((short) instrument.maintenanceMarginBps)
+                        .liquidationFeeBps((short) instrument.liquidationFeeBps)
+                        .fundingIntervalSeconds((int) instrument.fundingIntervalSeconds)
+                        .indexTimeoutMillis((int) instrument.indexTimeoutMillis)
+                        .indexStepBps((short) instrument.indexStepBps)
+                        .tierQuantity(instrument.tierQuantity)
+                        .maxOpenInterest(instrument.maxOpenInterest)
+                        .impactNotional(instrument.impactNotional));
+    }
+
     void bookOrderAdded(Order order, long levelQuantity) {
         publish(
                 order.instrument,
@@ -441,7 +579,10 @@ final class Outputs {
     }
 
     private void send(Channel channel, int key, long number, MessageEncoderFlyweight message) {
-        int blockLength = Layouts.blockLength(venue.version, message);
+        send(channel, key, number, Layouts.blockLength(venue.version, message));
+    }
+
+    private void send(Channel channel, int key, long number, int blockLength) {
         header.blockLength(blockLength).version(venue.version);
         handler.onOutput(channel, key, number, buffer, 0, MessageHeaderEncoder.ENCODED_LENGTH + blockLength);
     }

@@ -2,6 +2,7 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import org.agrona.DirectBuffer;
@@ -33,6 +34,10 @@ final class Payload {
                 && header.blockLength() == bytes.capacity() - HEADER;
     }
 
+    int blockLength() {
+        return header.blockLength();
+    }
+
     int template() {
         require(isFramed(), RejectReason.Malformed);
         return header.templateId();
@@ -59,6 +64,9 @@ final class Payload {
     private int wholeFields(MessageDecoderFlyweight decoder) {
         if (header.blockLength() >= decoder.sbeBlockLength()) {
             return decoder.sbeBlockLength();
+        }
+        if (decoder instanceof MassQuoteDecoder && header.blockLength() >= MassQuoteDecoder.entriesEncodingOffset()) {
+            return header.blockLength();
         }
         int length = 0;
         for (int end : Layouts.appendedAt(decoder.sbeTemplateId())) {

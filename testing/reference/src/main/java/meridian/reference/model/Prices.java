@@ -66,6 +66,7 @@ final class Prices {
         }
         instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, instrument.indexObservedNanos);
         instrument.reference = instrument.index;
+        venue.lookAtSources(instrument);
         if (instrument.perpetual) {
             accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);
             venue.priceLog.add(instrument);
@@ -183,14 +184,15 @@ final class Prices {
                 : instrument.asks.first(MAX_VISITED, ask -> ask.price < index);
         long sum = 0;
         for (Order order : beyondIndex) {
-            if (order.hasLapsed()) {
-                venue.count(Case.LAPSED_AT_INDEX);
-                cancelling.cancel(order, CancelReason.MarkMoved);
+            CancelReason voidReason = order.voidReason(venue);
+            if (voidReason != null) {
+                venue.count(voidReason == CancelReason.MarkMoved ? Case.LAPSED_AT_INDEX : Case.VOID_AT_INDEX);
+                cancelling.cancel(order, voidReason);
                 continue;
             }
-            if (order.joinedIn > instrument.indexSetIn) {
+            if (order.joinedIn >= instrument.indexSetIn) {
                 venue.count(
-                        order.id < instrument.indexSetIn
+                        order.record() < instrument.indexSetIn
                                 ? Case.PREMIUM_SKIPS_REQUEUED_ORDER
                                 : Case.PREMIUM_SKIPS_NEW_ORDER);
                 continue;

@@ -6,16 +6,46 @@ import meridian.protocol.sbe.RejectReason;
 final class Rejection extends RuntimeException {
     final RejectReason reason;
     final long detail;
+    final long allowed;
+    final long actual;
 
     Rejection(RejectReason reason, long detail) {
+        this(reason, detail, 0, 0);
+    }
+
+    Rejection(RejectReason reason, long detail, long allowed, long actual) {
         super(null, null, false, false);
         this.reason = reason;
         this.detail = detail;
+        this.allowed = allowed;
+        this.actual = actual;
     }
 
     static void require(boolean condition, RejectReason otherwise) {
+        require(condition, otherwise, 0, 0);
+    }
+
+    static void require(boolean condition, RejectReason otherwise, long allowed, long actual) {
         if (!condition) {
-            throw new Rejection(otherwise, 0);
+            throw new Rejection(otherwise, 0, allowed, actual);
         }
+    }
+
+    /** Null if the checks pass. */
+    static RejectReason reasonOf(Runnable checks) {
+        try {
+            checks.run();
+            return null;
+        } catch (Rejection rejection) {
+            return rejection.reason;
+        }
+    }
+
+    static void requireAtMost(long actual, long allowed, RejectReason otherwise) {
+        require(actual <= allowed, otherwise, allowed, actual);
+    }
+
+    static void requireAtLeast(long actual, long allowed, RejectReason otherwise) {
+        require(actual >= allowed, otherwise, allowed, actual);
     }
 }

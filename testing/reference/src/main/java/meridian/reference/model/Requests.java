@@ -6,11 +6,10 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
-import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
@@ -29,7 +28,8 @@ final class Requests {
 
     private final Venue venue;
     private final Outputs outputs;
-    private final Trading trading;
+    private final OrderChanges changes;
+    private final Timers timers;
     private final ById<Kind<?>> kindsByTemplate = new ById<>();
     private int declaredVersion = Governance.FIRST_VERSION;
 
@@ -40,10 +40,11 @@ final class Requests {
         }
     }
 
-    Requests(Venue venue, Outputs outputs, Trading trading) {
+    Requests(Venue venue, Outputs outputs, OrderChanges changes, Timers timers) {
         this.venue = venue;
         this.outputs = outputs;
-        this.trading = trading;
+        this.changes = changes;
+        this.timers = timers;
     }
 
     /** The requests that are declared from here on exist from this cluster version. */
@@ -76,13 +77,15 @@ final class Requests {
         boolean usefulCancel = false;
         try {
             kind = decode(session, payload);
-            usefulCancel = cancelsSomething(session, kind.decoder);
+            usefulCancel = changes.cancelsSomething(session, kind.decoder);
         } catch (Rejection rejection) {
             failed = rejection;
         }
+        timers.beforeRequest(session);
         if (usefulCancel) {
             venue.countIf(!session.hasAllowance(venue.nowNanos, Numbers.SECOND / 2), Case.CANCEL_WITHOUT_ALLOWANCE);
         } else {
+            venue.check(!session.timerHasRunOut(venue), RejectReason.CancelUnfinished, Case.REQUEST_AFTER_TIMER);
             require(session.account == null || !session.account.blocked, RejectReason.AccountBlocked);
             boolean closes = kind != null
                     && kind.decoder instanceof NewOrderDecoder order
@@ -109,6 +112,9 @@ final class Requests {
                 RejectReason.StaleIndex,
                 Case.PRICE_FROM_ANOTHER_TIMELINE);
         kind.perform(session);
+        if (kind.decoder instanceof AmendSessionDecoder amendment && amendment.sessionId() == session.id) {
+            session.spend(units, venue.nowNanos);
+        }
     }
 
     private static boolean hasTimeOfObservation(MessageDecoderFlyweight request) {
@@ -121,18 +127,8 @@ final class Requests {
         require(kind.sinceVersion <= venue.version, RejectReason.UnknownRequest);
         payload.read(kind.decoder);
         require(kind.senders.contains(session.kind), RejectReason.NotPermitted);
+        venue.check(!session.readOnly, RejectReason.NotPermitted, Case.REQUEST_WITH_READ_ONLY_KEY);
         require(payload.isZeroBeyond(kind.decoder), RejectReason.FeatureNotActive);
         return kind;
-    }
-
-    /** Throws if it is a cancel that fails one of its own checks. */
-    private boolean cancelsSomething(Session session, MessageDecoderFlyweight request) {
-        if (request instanceof CancelOrderDecoder cancel) {
-            return trading.target(session, cancel).open > 0;
-        }
-        return request instanceof MassCancelDecoder massCancel
-                && session.ordersOn(trading.target(session, massCancel))
-                        .findAny()
-                        .isPresent();
     }
 }

@@ -1,6 +1,7 @@
 package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtMost;
 
 import meridian.protocol.sbe.RejectReason;
 
@@ -17,24 +18,28 @@ final class Risk {
         venue.disks.check(order);
         Instrument instrument = order.instrument;
         if (!instrument.perpetual) {
-            venue.check(
-                    order.heldAssetId() != Numbers.MARGIN_ASSET || !order.account.isUnpriced(venue),
-                    RejectReason.StaleIndex,
-                    Case.UNPRICED_SPOT_ORDER);
-            long needed = order.hold() + (order.buys() ? instrument.slack() : 0);
-            require(needed <= order.account.free(order.heldAssetId()), RejectReason.InsufficientFunds);
+            checkSpot(order, order.hold());
             return;
         }
         Position position = order.position;
         if (order.reduceOnly) {
             long others = order.mayRest() ? position.open(order.side) : 0;
-            require(others + order.open <= position.opposite(order.side), RejectReason.WouldNotReduce);
+            requireAtMost(order.open, position.opposite(order.side) - others, RejectReason.WouldNotReduce);
         }
         if (position.isClosedBy(order.side, order.open)) {
             checkClosing(order);
         } else {
             checkOpening(order);
         }
+    }
+
+    void checkSpot(Order order, long hold) {
+        venue.check(
+                order.heldAssetId() != Numbers.MARGIN_ASSET || !order.account.isUnpriced(venue),
+                RejectReason.StaleIndex,
+                Case.UNPRICED_SPOT_ORDER);
+        long needed = hold + (order.buys() ? order.instrument.slack() : 0);
+        requireAtMost(needed, order.account.free(order.heldAssetId()), RejectReason.InsufficientFunds);
     }
 
     private void checkOpening(Order order) {
@@ -44,16 +49,18 @@ final class Risk {
         require(instrument.feeds.haveQuorum(venue.nowNanos), RejectReason.NoPriceQuorum);
         require(venue.riskIsCurrent(), RejectReason.NoRiskReplica);
         long reach = order.position.reach(order.side) + order.open;
-        require(reach <= instrument.maxQuantity, RejectReason.PositionLimit);
-        require(
-                order.crossed() == null || order.open + instrument.openInterest <= instrument.maxOpenInterest,
-                RejectReason.OpenInterestLimit);
+        requireAtMost(reach, instrument.maxQuantity, RejectReason.PositionLimit);
+        if (order.crossed() != null) {
+            requireAtMost(
+                    order.open + instrument.openInterest, instrument.maxOpenInterest, RejectReason.OpenInterestLimit);
+        }
 
-        // Counting the order takes its hold from the equity, and adds it to the exposure.
-        order.reserve();
-        boolean covered = order.account.equity() - instrument.slack() >= order.account.initial();
-        order.release();
-        require(covered, RejectReason.InsufficientMargin);
+        Position position = order.position;
+        long moreMargin = position.initialMargin(Math.max(reach, position.exposure())) - position.initialMargin();
+        requireAtMost(
+                order.hold() + instrument.slack() + moreMargin,
+                order.account.equity() - order.account.initial(),
+                RejectReason.InsufficientMargin);
         venue.countIf(instrument.tier(reach) > 0, Case.ORDER_IN_HIGHER_TIER);
         venue.countIf(instrument.tier(reach) == Instrument.HIGHEST_TIER, Case.ORDER_IN_HIGHEST_TIER);
     }
@@ -67,7 +74,11 @@ final class Risk {
         if (unpriced || equity - hold - instrument.slack() < account.initial()) {
             boolean nearMark = hold <= instrument.margin(order.open, instrument.maintenanceMarginBps);
             boolean healthy = equity - (order.mayRest() ? hold : 0) >= account.maintenance();
-            require(nearMark && healthy, RejectReason.InsufficientMargin);
+            require(
+                    nearMark && healthy,
+                    RejectReason.InsufficientMargin,
+                    equity - account.initial(),
+                    hold + instrument.slack());
             venue.count(unpriced ? Case.UNPRICED_CLOSING : Case.CLOSING_BELOW_INITIAL_MARGIN);
         }
         venue.countIf(!instrument.indexIsTrusted(venue.nowNanos), Case.CLOSING_ON_UNTRUSTED_INDEX);

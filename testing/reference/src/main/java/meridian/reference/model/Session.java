@@ -1,9 +1,14 @@
 package meridian.reference.model;
 
+import static meridian.reference.model.Numbers.between;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -17,19 +22,22 @@ final class Session {
     /** Null unless the session is a trader's. */
     final Account account;
 
-    final boolean cancelOnDisconnect;
-    final long burst;
-    final long firmBps;
+    boolean cancelOnDisconnect;
+    long burst;
+    long firmBps;
     final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();
     long passwordMark;
     int epoch;
     boolean loggedIn;
     boolean disabled;
     boolean ordersOnly;
+    boolean readOnly;
     boolean locked;
     boolean outdated;
     long requests;
     long responses;
+    /** 0 while it is off. */
+    long timerNanos;
 
     // Of a Clearing session.
     Session firm = this;
@@ -46,9 +54,12 @@ final class Session {
     long reports;
 
     /** 0 for a session that has no rate limit. */
-    private final long intervalNanos;
+    private long intervalNanos;
 
     private long dueNanos;
+
+    /** By instrument, and then by order ID. Null until there has been one. */
+    private SortedMap<Integer, List<Order>> quotes;
 
     /** The same orders, by instrument and then by reference. Null until there have been many. */
     private Int2ObjectHashMap<Long2ObjectHashMap<Order>> ordersByInstrument;
@@ -64,9 +75,20 @@ final class Session {
         this.id = id;
         this.kind = kind;
         this.account = account;
-        this.cancelOnDisconnect = cancelOnDisconnect;
-        this.burst = burst;
-        this.firmBps = firmBps;
+        setTerms(cancelOnDisconnect, ordersPerSecond, burst, firmBps);
+    }
+
+    static boolean areInRange(Flag cancelOnDisconnect, long ordersPerSecond, long burst, long firmBps) {
+        return Numbers.isKnown(cancelOnDisconnect)
+                && between(ordersPerSecond, 0, Numbers.SECOND)
+                && burst >= 1
+                && between(firmBps, 0, 9_000);
+    }
+
+    void setTerms(boolean cancels, long ordersPerSecond, long newBurst, long newFirmBps) {
+        cancelOnDisconnect = cancels;
+        burst = newBurst;
+        firmBps = newFirmBps;
         intervalNanos = ordersPerSecond == 0 ? 0 : Numbers.SECOND / ordersPerSecond;
     }
 
@@ -82,6 +104,14 @@ final class Session {
             resumeLimit = clearingMessages + 1;
             reportsKept = firm.reports;
         }
+    }
+
+    boolean timerHasRunOut(Venue venue) {
+        return timerNanos != 0 && (venue.nowNanos > timerNanos || venue.rollingBack);
+    }
+
+    void forgiveSpending(long nowNanos) {
+        dueNanos = Math.min(dueNanos, nowNanos);
     }
 
     boolean isRateLimited() {
@@ -107,7 +137,21 @@ final class Session {
         }
     }
 
+    /** In the order of "Cancelling many". */
+    Stream<Order> quotes() {
+        return quotes == null ? Stream.empty() : quotes.values().stream().flatMap(List::stream);
+    }
+
+    /** By ascending order ID. */
+    List<Order> quotesOn(Instrument instrument) {
+        quotes = quotes == null ? new TreeMap<>() : quotes;
+        return quotes.computeIfAbsent(instrument.id, none -> new ArrayList<>());
+    }
+
     void add(Order order) {
+        if (order.isQuote()) {
+            quotesOn(order.instrument).add(order);
+        }
         ordersByRef.put(order.ref, order);
         if (ordersByInstrument != null) {
             index(order);
@@ -118,6 +162,9 @@ final class Session {
     }
 
     void remove(Order order) {
+        if (order.isQuote()) {
+            quotesOn(order.instrument).remove(order);
+        }
         ordersByRef.remove(order.ref);
         if (ordersByInstrument != null) {
             indexOf(order.instrument.id).remove(order.ref);

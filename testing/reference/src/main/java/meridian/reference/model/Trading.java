@@ -1,20 +1,16 @@
 package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtLeast;
 
-import java.util.List;
-import meridian.protocol.sbe.CancelOrderDecoder;
-import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
-import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
-import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.TimeInForce;
 
-/** A trader's four requests: sections 4 and 5, with what version 2 adds in section 10. */
+/** New orders and replaces: sections 4 and 5, with what version 2 adds in section 10. */
 final class Trading {
     private static final int ICEBERG_RATIO = 100;
     private static final int MEETINGS_PER_UNIT = 8;
@@ -37,92 +33,96 @@ final class Trading {
 
     void newOrder(Session session, NewOrderDecoder request) {
         checkDeadline(session, request.deadline());
-        Instrument instrument = venue.instrument(request.instrumentId());
+        Order order = draft(session, tradable(request.instrumentId()), request);
+        checkTerms(order);
+        checkRoom(order);
+        checkRiskAndBook(order);
+        outputs.accepted(order);
+        openOrders.add(order);
+        enter(order);
+    }
+
+    /** Check 1. */
+    Instrument tradable(int instrumentId) {
+        Instrument instrument = venue.instrument(instrumentId);
         require(instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
+        return instrument;
+    }
+
+    /** Checks 2 and 3. */
+    Order draft(Session session, Instrument instrument, NewOrderDecoder request) {
         require(hasValidFields(request, instrument), RejectReason.InvalidField);
         require(instrument.rules >= 2 || request.displayQuantity() == 0, RejectReason.FeatureNotActive);
-
-        long price = request.orderType() == OrderType.Market
-                ? marketPrice(session.account.position(instrument), request)
-                : request.price();
-        Order order = new Order(venue.sequence, session.account, instrument, request.side(), price, request.quantity());
+        Order order = new Order(
+                venue.sequence, session.account, instrument, request.side(), request.price(), request.quantity());
         order.session = session;
         order.ref = session.requests;
+        order.atMarket = request.orderType() == OrderType.Market;
         order.timeInForce = request.timeInForce();
         order.selfTradeRule = request.selfTradeRule();
         order.reduceOnly = request.reduceOnly() == Flag.Yes;
         order.display = request.displayQuantity();
+        return order;
+    }
 
-        instrument.checkTerms(
-                order, price, request.orderType() == OrderType.Market ? priceAtMarket(order) : price, order.open);
+    /** Checks 4 to 6. */
+    void checkTerms(Order order) {
+        if (order.atMarket) {
+            order.price = marketPrice(order);
+        }
+        order.instrument.checkTerms(
+                order, order.price, order.atMarket ? priceAtMarket(order) : order.price, order.open);
         if (order.display != 0) {
             checkIceberg(order);
         }
-        if (order.mayRest()) {
+    }
+
+    /** Check 7. */
+    void checkRoom(Order order) {
+        if (order.mayRest() || order.waits()) {
             openOrders.checkRoomFor(order);
         }
         venue.memory.checkOrder(order);
-        order.setReservedMark(venue);
+    }
+
+    /** Checks 8 to 10. */
+    void checkRiskAndBook(Order order) {
+        order.setReservation(venue);
         risk.check(order);
         checkPostOnly(order);
         if (order.timeInForce == TimeInForce.FillOrKill) {
             checkFillOrKill(order);
         }
-
-        outputs.accepted(order);
-        openOrders.add(order);
-        charge(session, matching.enter(order), Case.MEETINGS_CHARGED);
     }
 
-    void cancel(Session session, CancelOrderDecoder request) {
-        cancelling.cancelAsRequested(target(session, request));
+    /** Trims for an open order, matches it, and charges for its meetings, whose number it returns. */
+    int enter(Order order) {
+        int meetings = matching.enter(order);
+        charge(order.session, meetings, Case.MEETINGS_CHARGED);
+        return meetings;
     }
 
-    void massCancel(Session session, MassCancelDecoder request) {
-        boolean finished = cancelling.cancelMany(List.of(session), target(session, request), CancelReason.MassCancel);
-        outputs.massCancelled(session, cancelling.cancelledInRecord(), !finished);
-    }
-
-    /** The order that the request would cancel, once it has passed its checks. */
-    Order target(Session session, CancelOrderDecoder request) {
-        Order order = Venue.found(session.ordersByRef.get(request.orderRef()), RejectReason.UnknownOrder);
-        require(order.instrument.status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
-        return order;
-    }
-
-    /** The instrument on which the request would cancel, once it has passed its checks. */
-    int target(Session session, MassCancelDecoder request) {
-        int id = request.instrumentId();
-        if (id != Cancelling.ALL_INSTRUMENTS) {
-            require(venue.instrument(id).status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
-        }
-        require(!cancelling.isUnfinished(session, id), RejectReason.CancelUnfinished);
-        return id;
-    }
-
-    void replace(Session session, ReplaceOrderDecoder request) {
-        checkDeadline(session, request.deadline());
-        Order order = Venue.found(session.ordersByRef.get(request.orderRef()), RejectReason.UnknownOrder);
-        require(order.instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
-        long price = request.price();
-        long total = request.quantity();
+    /** From check 2 of a replace on, for an order that rests.
+     *
+     * @param outcome whether the order's own session has asked */
+    void replace(Order order, long price, long total, boolean outcome) {
         order.instrument.checkTerms(order, price, price, total);
         require(order.display == 0 || total <= ICEBERG_RATIO * order.display, RejectReason.InvalidDisplayQuantity);
         checkShownNotional(order, price);
         if (total <= order.filled) {
-            cancelling.cancelAsRequested(order);
+            cancelling.cancelAsRequested(order, outcome);
             return;
         }
         long open = total - order.filled;
         boolean onlyLowers = price == order.price && open < order.open;
-        long reservedMark = onlyLowers ? order.reservedMark : checkedInPlaceOf(order, price, open).reservedMark;
+        Order reserving = onlyLowers ? order : checkedInPlaceOf(order, price, open);
 
         boolean keepsPlace = onlyLowers && order.instrument.rules >= 2;
         cancelling.showAtMost(order, keepsPlace ? open : 0);
-        order.amend(price, open, reservedMark);
-        outputs.replaced(order, keepsPlace);
+        order.amend(price, open, reserving);
+        outputs.replaced(order, keepsPlace, outcome);
         if (!keepsPlace) {
-            charge(session, matching.enter(order), Case.MEETINGS_CHARGED);
+            enter(order);
         }
     }
 
@@ -131,7 +131,7 @@ final class Trading {
         candidate.session = old.session;
         candidate.timeInForce = old.timeInForce;
         candidate.reduceOnly = old.reduceOnly;
-        candidate.setReservedMark(venue);
+        candidate.setReservation(venue);
         old.release();
         try {
             risk.check(candidate);
@@ -142,12 +142,13 @@ final class Trading {
         return candidate;
     }
 
-    private void checkDeadline(Session session, long deadlineNanos) {
-        venue.check(
-                deadlineNanos == 0 || !session.outdated,
+    void checkDeadline(Session session, long deadlineNanos) {
+        venue.countIf(deadlineNanos != 0 && session.outdated, Case.DEADLINE_FROM_ANOTHER_TIMELINE);
+        require(
+                deadlineNanos == 0 || (!session.outdated && venue.nowNanos <= deadlineNanos),
                 RejectReason.DeadlinePassed,
-                Case.DEADLINE_FROM_ANOTHER_TIMELINE);
-        require(deadlineNanos == 0 || venue.nowNanos <= deadlineNanos, RejectReason.DeadlinePassed);
+                deadlineNanos,
+                venue.nowNanos);
     }
 
     private static boolean hasValidFields(NewOrderDecoder request, Instrument instrument) {
@@ -163,13 +164,10 @@ final class Trading {
                 && (request.reduceOnly() == Flag.No || instrument.perpetual);
     }
 
-    private long marketPrice(Position position, NewOrderDecoder request) {
-        Instrument instrument = position.instrument;
-        boolean closing = position.isClosedBy(request.side(), request.quantity());
+    private long marketPrice(Order order) {
+        boolean closing = order.position.isClosedBy(order.side, order.open);
         venue.countIf(closing, Case.CLOSING_MARKET_ORDER);
-        long widthBps =
-                closing ? Math.min(instrument.bandBps, instrument.maintenanceMarginBps / 2) : instrument.bandBps;
-        return instrument.bandEdge(request.side(), widthBps);
+        return closing ? order.instrument.closingEdge(order.side) : order.instrument.bandEdge(order.side);
     }
 
     private long priceAtMarket(Order order) {
@@ -195,18 +193,22 @@ final class Trading {
     }
 
     private void checkShownNotional(Order order, long price) {
-        boolean enough =
-                order.display == 0 || order.instrument.down(price, order.display) >= order.instrument.minNotional;
-        venue.check(enough, RejectReason.NotionalTooSmall, Case.ICEBERG_SHOWS_TOO_LITTLE);
+        if (order.display != 0) {
+            long shown = order.instrument.down(price, order.display);
+            venue.countIf(shown < order.instrument.minNotional, Case.ICEBERG_SHOWS_TOO_LITTLE);
+            requireAtLeast(shown, order.instrument.minNotional, RejectReason.NotionalTooSmall);
+        }
     }
 
     private static void checkPostOnly(Order order) {
-        require(order.timeInForce != TimeInForce.PostOnly || order.crossed() == null, RejectReason.WouldTake);
+        if (order.timeInForce == TimeInForce.PostOnly && order.crossed() != null) {
+            throw new Rejection(RejectReason.WouldTake, 0, order.crossed().price, order.price);
+        }
     }
 
     private void checkFillOrKill(Order order) {
         boolean cutShort = venue.isCutShort(order);
-        Walk walk = new Walk(order, cutShort ? Matching.FEW_MEETINGS : Matching.MAX_MEETINGS);
+        Walk walk = new Walk(venue, order, Walk.ANY_AMOUNT);
         require(walk.fills() || !cutShort || walk.meetings < Matching.FEW_MEETINGS, RejectReason.RateLimit);
         if (walk.meetings == Matching.MAX_MEETINGS) {
             venue.count(walk.fills() ? Case.FILL_OR_KILL_FILLS_AT_LAST_MEETING : Case.FILL_OR_KILL_OUT_OF_MEETINGS);
@@ -217,7 +219,8 @@ final class Trading {
         }
     }
 
-    private void charge(Session session, int meetings, Case charged) {
+    void charge(Session session, int meetings, Case charged) {
+
         int units = meetings / MEETINGS_PER_UNIT;
         venue.countIf(units > 0 && session.isRateLimited(), charged);
         venue.countIf(units > session.burst && session.isRateLimited(), Case.CHARGE_CAPPED_AT_BURST);

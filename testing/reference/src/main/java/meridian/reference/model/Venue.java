@@ -4,9 +4,12 @@ import static meridian.reference.model.Rejection.require;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
@@ -24,6 +27,9 @@ final class Venue {
     final ById<Session> sessions = new ById<>();
     final Set<Integer> witnesses = new HashSet<>();
     final Set<Order> icebergs = new HashSet<>();
+    final NavigableSet<Order> expiring = new TreeSet<>(
+            Comparator.<Order>comparingLong(order -> order.expiresAt).thenComparing(Order.BY_ID));
+    final Tags tags = new Tags(this);
     final PriceLog priceLog = new PriceLog();
     final Memory memory = new Memory(this);
     final Disks disks = new Disks();
@@ -36,6 +42,8 @@ final class Venue {
     boolean rollingBack;
     int capacity = 2_000_000;
     int openOrders;
+    int waitingOrders;
+    int quotes;
     int highestAccountId;
     boolean withdrawalsFrozen;
     long insuranceFund;
@@ -50,6 +58,15 @@ final class Venue {
     long timelineId;
 
     boolean isLaterTimeline;
+
+    /** The book on which the present record is to end with a step, or null. */
+    Instrument firstTriggered;
+
+    /** A clock that stands still during outages. */
+    long runningNanos;
+
+    /** Whether the order that is being matched is a stop that has just been released. */
+    boolean releasing;
 
     long lastExecutionId;
     long sequence;
@@ -94,6 +111,22 @@ final class Venue {
         return nowNanos <= allTrustedUntilNanos;
     }
 
+    /** Section 12, "Triggering". */
+    void lookAtSources(Instrument instrument) {
+        if (instrument.waiting.look() && firstTriggered == null) {
+            firstTriggered = instrument;
+        }
+    }
+
+    void requireNoRollback() {
+        require(!rollingBack, RejectReason.FeatureNotActive);
+    }
+
+    /** For what leaves lasting state. */
+    void requireFinal(int needed) {
+        require(finalVersion >= needed, RejectReason.FeatureNotActive);
+    }
+
     void forgetTrust() {
         allTrustedUntilNanos = null;
     }
@@ -123,6 +156,7 @@ final class Venue {
     /** Section 3. A liquidation is no trader's order. */
     boolean isCutShort(Order order) {
         return order.session != null
+                && !releasing
                 && (order.account.dueNanos - nowNanos > Numbers.SECOND || dueNanos - nowNanos > Numbers.SECOND * 5 / 4);
     }
 

@@ -1,21 +1,29 @@
 package meridian.reference.model;
 
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.sbe.SelfTradeRule;
 
-/** The meetings that matching a fill-or-kill would have, found without changing the book (section 4). */
+/** The meetings that matching would have, found without changing the book: for a fill-or-kill (section 4) or a buy by amount (section 13). */
 final class Walk {
-    int meetings;
+    static final long ANY_AMOUNT = -1;
 
+    int meetings;
+    long taken;
+    /** Of the last meeting that took anything. */
+    long lastPrice;
+
+    private final Venue venue;
     private final Order incoming;
     private final int mostMeetings;
-    private long unfilled;
+    private long amountLeft;
 
-    Walk(Order incoming, int mostMeetings) {
-        this.mostMeetings = mostMeetings;
+    Walk(Venue venue, Order incoming, long amount) {
+        this.venue = venue;
         this.incoming = incoming;
-        unfilled = incoming.open;
+        mostMeetings = venue.isCutShort(incoming) ? Matching.FEW_MEETINGS : Matching.MAX_MEETINGS;
+        amountLeft = amount;
         for (BookSide.Level level :
                 incoming.instrument.side(Numbers.opposite(incoming.side)).levels()) {
             if (!incoming.crosses(level.first.price) || !getsThrough(level)) {
@@ -25,21 +33,22 @@ final class Walk {
     }
 
     boolean fills() {
-        return unfilled <= 0;
+        return taken == incoming.open;
     }
 
     /** Each order gives what it shows. Then each iceberg comes round again, and gives all the rest. */
     private boolean getsThrough(BookSide.Level level) {
+        long price = level.first.price;
         List<Order> refilled = new ArrayList<>();
         for (Order resting = level.first; resting != null; resting = resting.behind) {
-            if (!meetsAnother()) {
+            if (!meetsAnother(price)) {
                 return false;
             }
-            if (resting.hasLapsed()) {
+            if (resting.voidReason(venue) != null) {
                 continue;
             }
             if (resting.account != incoming.account) {
-                unfilled -= resting.shown;
+                take(price, resting.shown);
                 if (resting.open > resting.shown) {
                     refilled.add(resting);
                 }
@@ -48,19 +57,38 @@ final class Walk {
             }
         }
         for (Order iceberg : refilled) {
-            if (!meetsAnother()) {
+            if (!meetsAnother(price)) {
                 return false;
             }
-            unfilled -= iceberg.open - iceberg.shown;
+            take(price, iceberg.open - iceberg.shown);
         }
         return true;
     }
 
-    private boolean meetsAnother() {
-        if (fills() || meetings == mostMeetings) {
+    private boolean meetsAnother(long price) {
+        if (wanted(price) == 0 || meetings == mostMeetings) {
             return false;
         }
         meetings++;
         return true;
+    }
+
+    private void take(long price, long offered) {
+        long quantity = Math.min(offered, wanted(price));
+        taken += quantity;
+        lastPrice = price;
+        amountLeft -= amountLeft == ANY_AMOUNT ? 0 : incoming.instrument.up(price, quantity);
+    }
+
+    private long wanted(long price) {
+        Instrument book = incoming.instrument;
+        long unfilled = incoming.open - taken;
+        return amountLeft == ANY_AMOUNT
+                ? unfilled
+                : Math.min(
+                        unfilled,
+                        book.multiplier.priceOf(amountLeft, price, RoundingMode.FLOOR, book.maxQuantity)
+                                / book.lot
+                                * book.lot);
     }
 }

@@ -1,0 +1,90 @@
+package meridian.reference.model;
+
+import java.util.List;
+import java.util.function.IntSupplier;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.InstrumentStatus;
+
+/** Section 11: the work on a book that is no request, in steps and rounds. */
+final class FollowUp {
+    private static final int STEP_WORK = 1_000;
+    private static final int ROUND_WORK = 5_000;
+    private static final long PROCEED_INTERVAL_NANOS = 2 * Numbers.MILLION;
+
+    private final Venue venue;
+    private final Cancelling cancelling;
+    private final Stops stops;
+    private int lastTurn;
+    private long lastProceedingNanos;
+
+    FollowUp(Venue venue, Cancelling cancelling, Stops stops) {
+        this.venue = venue;
+        this.cancelling = cancelling;
+        this.stops = stops;
+    }
+
+    void onProceed() {
+        if (nextBusy() == null) {
+            return;
+        }
+        if (venue.nowNanos - lastProceedingNanos < PROCEED_INTERVAL_NANOS) {
+            venue.count(Case.PROCEED_TOO_SOON);
+            return;
+        }
+        lastProceedingNanos = venue.nowNanos;
+        round();
+    }
+
+    void round() {
+        int work = 0;
+        for (Instrument book = nextBusy(); book != null && work < ROUND_WORK; book = nextBusy()) {
+            venue.countIf(work > 0 && book.id != lastTurn, Case.ROUND_OVER_SEVERAL_BOOKS);
+            lastTurn = book.id;
+            work += step(book);
+        }
+        venue.countIf(work >= ROUND_WORK, Case.ROUND_AT_LIMIT);
+    }
+
+    /** Returns its work. */
+    int step(Instrument book) {
+        int work = 0;
+        for (IntSupplier item = nextItem(book); item != null && work < STEP_WORK; item = nextItem(book)) {
+            work += item.getAsInt();
+        }
+        return work;
+    }
+
+    void forget() {
+        lastTurn = 0;
+        lastProceedingNanos = 0;
+    }
+
+    /** Null if no book is. */
+    private Instrument nextBusy() {
+        List<Instrument> busy = venue.instruments.values().stream()
+                .filter(book -> nextItem(book) != null)
+                .toList();
+        return busy.stream().filter(book -> book.id > lastTurn).findFirst().orElse(busy.isEmpty() ? null : busy.get(0));
+    }
+
+    /** An item returns its work. Null unless the book is busy. */
+    private IntSupplier nextItem(Instrument book) {
+        if (book.waiting.isEmpty()) {
+            return null;
+        }
+        Order triggered = book.waiting.nextTriggered();
+        if (triggered != null) {
+            return () -> 10 + 10 * stops.release(triggered);
+        }
+        boolean delisted = book.status == InstrumentStatus.Delisted;
+        if (!delisted && !venue.rollingBack) {
+            return null;
+        }
+        return () -> {
+            venue.count(delisted ? Case.STOP_DELISTED : Case.STOP_ROLLED_BACK);
+            cancelling.cancel(
+                    book.waiting.nextUntriggered(), delisted ? CancelReason.Delisted : CancelReason.RulesChanged);
+            return 1;
+        };
+    }
+}

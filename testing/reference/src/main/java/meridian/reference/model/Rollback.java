@@ -1,0 +1,37 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+
+import meridian.protocol.sbe.RejectReason;
+
+/** The way back from cluster version 4 (section 10). */
+final class Rollback {
+    private final Venue venue;
+    private final FollowUp followUp;
+    private final Protections protections;
+    private final Timers timers;
+
+    Rollback(Venue venue, FollowUp followUp, Protections protections, Timers timers) {
+        this.venue = venue;
+        this.followUp = followUp;
+        this.protections = protections;
+        this.timers = timers;
+    }
+
+    void prepare() {
+        require(venue.version > venue.finalVersion, RejectReason.VersionOutOfReach);
+        venue.rollingBack = true;
+    }
+
+    /** Throws unless only passing state is left, which it clears. */
+    void finish() {
+        require(
+                venue.waitingOrders == 0 && venue.quotes == 0 && venue.expiring.isEmpty() && timers.areAllOff(),
+                RejectReason.VersionInUse);
+        venue.count(Case.ROLLED_BACK);
+        venue.instruments.values().forEach(book -> book.lastTrade = 0);
+        venue.memory.forgetPassingState();
+        followUp.forget();
+        protections.forget();
+    }
+}

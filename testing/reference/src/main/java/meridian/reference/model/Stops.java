@@ -1,0 +1,117 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Numbers.between;
+import static meridian.reference.model.Rejection.require;
+
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.RejectReason;
+
+/** Section 12: accepting, replacing and releasing an order that waits. */
+final class Stops {
+    private static final int MAX_WAITING = 200;
+
+    private final Venue venue;
+    private final Outputs outputs;
+    private final OpenOrders openOrders;
+    private final Cancelling cancelling;
+    private final Trading trading;
+
+    Stops(Venue venue, Outputs outputs, OpenOrders openOrders, Cancelling cancelling, Trading trading) {
+        this.venue = venue;
+        this.outputs = outputs;
+        this.openOrders = openOrders;
+        this.cancelling = cancelling;
+        this.trading = trading;
+    }
+
+    /** Checks 1 to 6 of "Accepting a stop". */
+    void checkNew(Order order) {
+        checkValues(order, order.price, order.open, order.trigger);
+        int waiting = order.instrument.waiting.countOf(order.account);
+        require(waiting < MAX_WAITING, RejectReason.TooManyStops, MAX_WAITING, waiting);
+        trading.checkRoom(order);
+        venue.disks.check(order);
+    }
+
+    void replace(Order order, long price, long quantity, long trigger, boolean outcome) {
+        require(!order.atMarket || price == 0, RejectReason.InvalidField);
+        checkValues(order, price, quantity, trigger);
+        order.instrument.waiting.remove(order);
+        order.price = price;
+        order.open = quantity;
+        order.trigger = trigger;
+        order.instrument.waiting.add(order);
+        venue.count(Case.STOP_REPLACED);
+        outputs.stopReplaced(order, outcome);
+    }
+
+    /** Returns the meetings of the order. */
+    int release(Order order) {
+        CancelReason voidReason = order.voidReason(venue);
+        if (voidReason != null) {
+            venue.count(Case.VOID_AT_RELEASE);
+            cancelling.cancel(order, voidReason);
+            return 0;
+        }
+        venue.countIf(!order.queue.reaches(order.queue.present(), order.trigger), Case.RELEASED_AFTER_PRICE_WENT_BACK);
+        venue.countIf(order.partner != null, Case.PAIR_ENDED_BY_RELEASE);
+        cancelling.cancelPartnerOf(order);
+        openOrders.stopWaiting(order);
+        if (order.reduceOnly) {
+            cutToPosition(order);
+        }
+        RejectReason refusal = refusal(order);
+        outputs.triggered(order, refusal);
+        if (refusal != null) {
+            cancelling.cancel(order, CancelReason.TriggerRefused);
+            return 0;
+        }
+        openOrders.activate(order);
+        venue.releasing = true;
+        int meetings = trading.enter(order);
+        venue.releasing = false;
+        venue.countIf(order.filled > 0, Case.RELEASED_ORDER_EXECUTES);
+        venue.countIf(order.open > 0, Case.RELEASED_ORDER_RESTS);
+        return meetings;
+    }
+
+    private void checkValues(Order order, long price, long quantity, long trigger) {
+        Instrument book = order.instrument;
+        require(between(trigger, 1, book.maxPrice) && trigger % book.tick == 0, RejectReason.InvalidTriggerPrice);
+        long judged = order.atMarket ? trigger : price;
+        book.checkTermsButTheBand(order, judged, judged, quantity);
+        long extreme = order.queue.extreme();
+        boolean reached = order.queue.reaches(extreme, trigger);
+        venue.countIf(
+                reached && !order.queue.reaches(order.queue.present(), trigger), Case.STOP_REACHED_ONLY_BY_EXTREME);
+        require(!reached, RejectReason.WouldTrigger, extreme, trigger);
+    }
+
+    private void cutToPosition(Order order) {
+        Position position = order.position;
+        long reducing = position.reducing(order.side);
+        long most = position.opposite(order.side) - (order.mayRest() ? position.open(order.side) - reducing : 0);
+        if (most <= 0) {
+            return;
+        }
+        venue.countIf(order.open > most, Case.RELEASED_ORDER_CUT);
+        order.open = Math.min(order.open, most);
+        if (order.mayRest() && reducing + order.open > most) {
+            venue.count(Case.RELEASED_ORDER_DISPLACES_OTHERS);
+            cancelling.cancelEach(
+                    order.account.reduceOnlyOrders(order.instrument, order.side), CancelReason.ReduceOnly);
+        }
+    }
+
+    /** Null if it passes. */
+    private RejectReason refusal(Order order) {
+        return Rejection.reasonOf(() -> {
+            require(!order.session.disabled, RejectReason.SessionDisabled);
+            require(!order.account.blocked, RejectReason.AccountBlocked);
+            trading.checkTerms(order);
+            openOrders.checkRoomToReduce(order);
+            venue.memory.checkOrder(order);
+            trading.checkRiskAndBook(order);
+        });
+    }
+}

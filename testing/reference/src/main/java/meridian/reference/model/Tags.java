@@ -1,0 +1,102 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Numbers.between;
+import static meridian.reference.model.Rejection.require;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.RejectReason;
+
+/** Clients' own names for their orders (section 13). */
+final class Tags {
+    private static final long KEPT_NANOS = 300 * Numbers.SECOND;
+    private static final int MAX_PER_TICK = 10_000;
+    private static final int MANY = 1_000;
+
+    private final Venue venue;
+    private final Map<Account, Map<String, Tag>> byAccount = new HashMap<>();
+    private final Queue<Ended> ended = new ArrayDeque<>();
+    private long count;
+
+    record Tag(String text, long orderId, Session session, long orderRef) {}
+
+    private record Ended(Tag tag, long runningNanos) {}
+
+    Tags(Venue venue) {
+        this.venue = venue;
+    }
+
+    /** The field without the zeros at its end. */
+    static String text(IntUnaryOperator byteAt) {
+        int length = ExtendedOrderDecoder.tagLength();
+        while (length > 0 && byteAt.applyAsInt(length - 1) == 0) {
+            length--;
+        }
+        return new String(
+                IntStream.range(0, length)
+                        .map(index -> byteAt.applyAsInt(index) & 0xFF)
+                        .toArray(),
+                0,
+                length);
+    }
+
+    static boolean isValid(String text) {
+        return text.chars().allMatch(each -> between(each, 33, 126));
+    }
+
+    /** Null unless the account has it. */
+    Tag find(Account account, String text) {
+        return of(account).get(text);
+    }
+
+    void check(Account account, String text) {
+        venue.requireFinal(4);
+        require(isValid(text), RejectReason.InvalidField);
+        Tag earlier = find(account, text);
+        if (earlier != null) {
+            venue.countIf(!earlier.session.ordersByRef.containsKey(earlier.orderRef), Case.TAG_OF_ENDED_ORDER_REPEATED);
+            throw new Rejection(RejectReason.DuplicateTag, earlier.orderId, earlier.session.id, earlier.orderRef);
+        }
+        long places = venue.memory.room() / 640;
+        venue.check(
+                count < (of(account).size() < MANY ? places : places * 3 / 4),
+                RejectReason.VenueFull,
+                Case.NO_PLACE_FOR_TAG);
+        venue.memory.checkExtra(this::countOneMore);
+    }
+
+    void take(Order order, String text) {
+        venue.memory.apply(this::countOneMore);
+        count++;
+        order.tag = new Tag(text, order.id, order.session, order.ref);
+        byAccount.computeIfAbsent(order.account, first -> new HashMap<>()).put(text, order.tag);
+    }
+
+    void onOrderEnded(Tag tag) {
+        ended.add(new Ended(tag, venue.runningNanos));
+    }
+
+    void onTick() {
+        for (int taken = 0;
+                taken < MAX_PER_TICK && !ended.isEmpty() && venue.runningNanos - ended.peek().runningNanos > KEPT_NANOS;
+                taken++) {
+            Tag tag = ended.remove().tag;
+            of(tag.session.account).remove(tag.text);
+            count--;
+            venue.count(Case.TAG_FORGOTTEN);
+        }
+    }
+
+    private Map<String, Tag> of(Account account) {
+        return byAccount.getOrDefault(account, Map.of());
+    }
+
+    private void countOneMore(Memory.Counts counts) {
+        counts.mostTags = Math.max(counts.mostTags, count + 1);
+    }
+}
