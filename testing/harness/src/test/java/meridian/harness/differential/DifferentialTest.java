@@ -86,10 +86,7 @@ class DifferentialTest {
     /** Only the duels under version 4 reject records, so that reason is among these. */
     private static boolean needsVersionFour(Enum<?> outcome) {
         return outcome == RejectReason.VersionInUse
-                || Stream.<Enum<?>>of(
-                                RejectReason.RejectedByOperator,
-                                CancelReason.PairedOrder,
-                                Case.ROLLED_BACK)
+                || Stream.<Enum<?>>of(RejectReason.RejectedByOperator, CancelReason.PairedOrder, Case.ROLLED_BACK)
                         .anyMatch(first ->
                                 first.getClass() == outcome.getClass() && first.ordinal() <= outcome.ordinal());
     }

@@ -1,10 +1,12 @@
 package meridian.reference.check;
 
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.StopReplacedDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -26,7 +28,7 @@ final class OwnOrders {
 
     void onResponse(DirectBuffer response) {
         switch (Messages.template(response)) {
-            case OrderAcceptedDecoder.TEMPLATE_ID -> {
+            case OrderAcceptedDecoder.TEMPLATE_ID, ExtendedOrderAcceptedDecoder.TEMPLATE_ID -> {
                 OrderAcceptedDecoder order = Messages.read(new OrderAcceptedDecoder(), response);
                 termsByRef.put(order.clientOrderId(), new Terms(order.instrumentId(), order.price(), order.quantity()));
             }
@@ -36,7 +38,8 @@ final class OwnOrders {
                     termsByRef.remove(fill.orderRef());
                 }
             }
-            case OrderCancelledDecoder.TEMPLATE_ID ->
+            // A StopReplaced has its reference in the same place, and its terms say nothing about the rules.
+case OrderCancelledDecoder.TEMPLATE_ID, StopReplacedDecoder.TEMPLATE_ID ->
                 termsByRef.remove(
                         Messages.read(new OrderCancelledDecoder(), response).orderRef());
             case OrderReplacedDecoder.TEMPLATE_ID -> onReplaced(Messages.read(new OrderReplacedDecoder(), response));
@@ -51,7 +54,7 @@ final class OwnOrders {
         if (old == null) {
             return;
         }
-        if (replaced.price() == old.price && replaced.quantity() < old.quantity) {
+        if (replaced.clientOrderId() != 0 && replaced.price() == old.price && replaced.quantity() < old.quantity) {
             rules.onSign(old.instrumentId, replaced.sequence(), replaced.keptPlace() == Flag.Yes ? 2 : 1);
         }
         termsByRef.put(replaced.orderRef(), new Terms(old.instrumentId, replaced.price(), replaced.quantity()));

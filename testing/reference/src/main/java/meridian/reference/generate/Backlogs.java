@@ -61,7 +61,7 @@ final class Backlogs {
         for (Market market : markets) {
             traders.pileUp(world.whales.get(0), market, Traders.opposite(side), dice.oneOf(0, 100, 1_200), false);
             for (Trader holder : holders) {
-                pileUpStops(holder, market, side, dice.oneOf(50, 100, 201));
+                pileUpStops(holder, market, side, dice.oneOf(50, 100, 201), TriggerSource.LastTrade);
             }
         }
         Runnable traffic = () -> meddle(dice.pick(holders), dice.pick(markets));
@@ -71,12 +71,57 @@ final class Backlogs {
         for (Market market : markets) {
             long before = market.mid;
             nodes.jumpTo(market, before + direction * dice.between(1, 6));
-            nodes.jumpTo(market, dice.oneIn(2) ? before : market.mid);
+            nodes.jumpTo(market, dice.oneIn(2) ? before : market.mid); pileUpStops(holders.get(0), market, side, 5, TriggerSource.LastTrade);
         }
         for (int count = 0; count < 60; count++) {
             traffic.run();
         }
         markets.forEach(market -> operators.setStatus(market, InstrumentStatus.Delisted));
+    }
+
+    /** More orders cross than one round counts or uncrosses. Meanwhile some are cancelled, and others become void. */
+    void largeAuction() {
+        Market market = new Market(!dice.oneIn(3));
+        market.exponent = dice.oneOf(0, -2);
+        market.maxQuantity = dice.oneOf(3_000, 1_000_000);
+        market.maxOpenInterest = market.maxQuantity;
+        market.mid += dice.between(0, 99);
+        if (!listings.list(market)) {
+            return;
+        }
+        List<Trader> bidders = Stream.generate(this::rich).limit(5).toList();
+        for (int count = operators.startAuction(List.of(market), 1_000) ? dice.oneOf(30, 2_000, 2_000, 12_000) : 0;
+                count > 0;
+                count--) {
+            int index = dice.between(0, 4); Side side = index == 4 ? dice.side() : index < 2 ? Side.Buy : Side.Sell; traders.place(bidders.get(index), market, side,
+                    TimeInForce.GoodTillCancel,
+                    market.mid + dice.between(-9, 9),
+                    dice.scaleUpTo(dice.oneOf(5, 5, 3_000)));
+        }
+        if (dice.oneIn(2)) { traders.pause(1_000); tape.sendEmpty(RecordKind.TICK, 0); traders.massCancel(dice.pick(bidders), 0); } for (int count = 0; count < 80; count++) {
+            traders.pause(dice.oneOf(0, 0, 100));
+            meddle(dice.pick(bidders), market);
+            switch (dice.between(0, 24)) {
+                case 0 -> traders.massCancel(dice.pick(bidders), 0);
+                case 1 -> nodes.jump(market, dice.oneOf(-300, 300));
+                default -> {}
+            }
+        }
+        operators.setStatus(market, InstrumentStatus.Delisted);
+    }
+
+    /** So many prices trigger a hundred stops each, at one moment, that the last records end without their step. */
+    void burstOfTriggers() {
+        Market market = new Market(true);
+        if (!listings.list(market)) {
+            return;
+        }
+        Trader holder = rich();
+        for (int count = 0; count < 28; count++) {
+            pileUpStops(holder, market, Side.Buy, 100, TriggerSource.Mark);
+            nodes.jumpTo(market, market.mid + 4);
+        }
+        operators.setStatus(market, InstrumentStatus.Delisted);
     }
 
     /** An account with more quotes than one record pulls. */
@@ -227,7 +272,7 @@ final class Backlogs {
         return tape.request(trader.sessionId(), order);
     }
 
-    private void pileUpStops(Trader trader, Market market, Side side, int count) {
+    private void pileUpStops(Trader trader, Market market, Side side, int count, TriggerSource ofAThird) {
         int direction = side == Side.Buy ? 1 : -1;
         for (int index = 0; index < count; index++) {
             tape.request(
@@ -240,7 +285,7 @@ final class Backlogs {
                                     market.mid + direction * dice.between(0, 4))
                             .quantity(dice.oneIn(50) ? dice.scaleUpTo(1_500) : 1)
                             .triggerKind(TriggerKind.Stop)
-                            .triggerSource(dice.oneIn(3) ? TriggerSource.LastTrade : TriggerSource.Mark)
+                            .triggerSource(dice.oneIn(3) ? ofAThird : TriggerSource.Mark)
                             .triggerPrice(market.mid + direction * dice.between(1, 4)));
         }
     }

@@ -3,6 +3,7 @@ package meridian.reference.generate;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.ClearingResumeEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.SetSenderCompIdEncoder;
@@ -30,6 +31,9 @@ final class ClearingFirms {
 
     void act() {
         int sessionId = dice.spoilInt(anySession(dice));
+        if (!world.features.isEmpty() && !world.uses(Feature.FIX) && world.tradersBySession.containsKey(sessionId)) {
+            return;
+        }
         if (dice.oneIn(2)) {
             connect(sessionId);
         } else if (dice.oneIn(4)) {
@@ -56,12 +60,13 @@ final class ClearingFirms {
     }
 
     /** Some of its records are those of the connection before. */
-    private void connect(int sessionId) {
+    void connect(int sessionId) {
         long earlier = world.clearingLogons.getOrDefault(sessionId, 0L);
         service(tape.start(new ClearingLogonEncoder())
                 .sessionId(sessionId)
                 .token(tape.sequence)
                 .msgSeqNum(dice.spoil(dice.between(0, 9)))
+                .resets(world.uses(Feature.FIX) ? dice.flag(dice.oneIn(2)) : Flag.No)
                 .fixesCompId(dice.flag(dice.oneIn(3)))
                 .senderCompId(compId()));
         long logon = world.clearingLogons.getOrDefault(sessionId, 0L);

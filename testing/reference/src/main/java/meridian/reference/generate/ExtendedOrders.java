@@ -56,6 +56,11 @@ final class ExtendedOrders {
     }
 
     void any(Trader trader, Market market) {
+        tape.request(trader.sessionId(), compose(trader, market));
+    }
+
+    /** Starts one, and does not send it. */
+    ExtendedOrderEncoder compose(Trader trader, Market market) {
         NewOrderEncoder plain = traders.anyOrder(trader, market);
         Side side = Messages.read(new NewOrderDecoder(), plain.buffer()).side();
         ExtendedOrderEncoder order = tape.extend(new ExtendedOrderEncoder());
@@ -65,7 +70,7 @@ final class ExtendedOrders {
             }
             order.pairedWith(dice.spoil(dice.oneIn(20) ? world.lastRequestOf(trader) - dice.between(0, 3) : 0));
         }
-        send(trader, order);
+        return withExtras(order);
     }
 
     /** Two orders on one side, which often close a position. Mostly at least one of them waits. */
@@ -170,6 +175,10 @@ final class ExtendedOrders {
     }
 
     private boolean send(Trader trader, ExtendedOrderEncoder order) {
+        return tape.request(trader.sessionId(), withExtras(order));
+    }
+
+    private ExtendedOrderEncoder withExtras(ExtendedOrderEncoder order) {
         if (world.uses(Feature.TAGS) && dice.oneIn(world.versionIsFinal ? 2 : 20)) {
             order.putTag(dice.oneIn(5) ? tag(lastTag + 1 - (int) dice.scaleUpTo(lastTag)) : newTag(), 0);
         }
@@ -179,7 +188,7 @@ final class ExtendedOrders {
                     : dice.scaleUpTo(5_000) * Tape.MILLISECOND;
             order.expiresAt(dice.spoil(tape.nowNanos + life));
         }
-        return tape.request(trader.sessionId(), order);
+        return order;
     }
 
     private void trigger(ExtendedOrderEncoder order, Market market, Side side) {
@@ -191,7 +200,7 @@ final class ExtendedOrders {
                 .triggerPrice(dice.spoil(market.mid + market.tick * (rises ? ticksAway : -ticksAway)));
     }
 
-    private ReplaceStopEncoder replacing(Quote old) {
+    ReplaceStopEncoder replacing(Quote old) {
         Market market = old.market();
         long price = old.price() == 0 || dice.oneIn(2) ? old.price() : old.price() + market.tick * dice.between(-8, 8);
         long trigger = world.uses(Feature.STOPS) && dice.oneIn(3)

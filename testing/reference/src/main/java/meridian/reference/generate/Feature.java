@@ -6,7 +6,9 @@ import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelAfterDecoder;
+import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
@@ -14,7 +16,10 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.SetAccountTierDecoder;
+import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
+import meridian.protocol.sbe.SetRolesDecoder;
 import meridian.protocol.sbe.StartAuctionDecoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -27,7 +32,10 @@ public enum Feature {
     /** Also protection and timers. */
     QUOTES(MassQuoteDecoder.TEMPLATE_ID, SetProtectionDecoder.TEMPLATE_ID, CancelAfterDecoder.TEMPLATE_ID),
     EXPIRY,
-    AUCTIONS(StartAuctionDecoder.TEMPLATE_ID);
+    AUCTIONS(StartAuctionDecoder.TEMPLATE_ID),
+    FIX(FixRequestDecoder.TEMPLATE_ID),
+    ROLES(SetRolesDecoder.TEMPLATE_ID),
+    FEE_TIERS(SetFeeTierDecoder.TEMPLATE_ID, SetAccountTierDecoder.TEMPLATE_ID);
 
     private static final int TEMPLATE = MessageHeaderDecoder.templateIdEncodingOffset();
 
@@ -79,6 +87,7 @@ public enum Feature {
                         ListInstrumentDecoder.TEMPLATE_ID,
                         ListInstrumentDecoder.auctionMillisEncodingOffset(),
                         ListInstrumentDecoder.BLOCK_LENGTH);
+            case FIX -> erase(message, ClearingLogonDecoder.TEMPLATE_ID, 0, Integer.BYTES);
             default -> {}
         }
     }

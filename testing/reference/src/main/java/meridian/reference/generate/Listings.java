@@ -122,6 +122,10 @@ final class Listings {
                         .observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos)
                         .feeds(dice.between(0, 6), dice.spoilInt(oneFeed ? World.PRICE_FEED : 0))
                         .quorum(dice.spoilShort(0))
+                        .auctionMillis(
+                                world.uses(Feature.AUCTIONS) && dice.spoilOneIn != 0 && dice.oneIn(4)
+                                        ? dice.spoil(1_000)
+                                        : 0)
                         .allowFewerFeeds(dice.flag(oneFeed)));
         if (listed) {
             world.marketsById.put(market.id, market);

@@ -5,8 +5,10 @@ import static meridian.reference.generate.World.OPERATOR;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
@@ -20,6 +22,7 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetRetentionEncoder;
+import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Owner;
@@ -54,6 +57,10 @@ final class Operators {
         openSession(World.CLEARING, SessionKind.Clearing, 0, 0, false);
         openSession(World.SECOND_FEED, SessionKind.PriceFeed, 0, 0, false);
         openSession(World.THIRD_FEED, SessionKind.PriceFeed, 0, 0, false);
+    }
+
+    void openClerk(int sessionId) {
+        openSession(sessionId, SessionKind.Operator, 0, 0, false);
     }
 
     /** One more member of the crowd. */
@@ -163,11 +170,32 @@ final class Operators {
                         .status(status));
     }
 
+    /** With no markets, it is for all that are closed. */
+    boolean startAuction(List<Market> markets, long millis) {
+        BitSet books = new BitSet();
+        markets.forEach(market -> books.set(dice.spoilInt(market.id) & 1_023));
+        byte[] bits = books.toByteArray();
+        return tape.request(
+                OPERATOR,
+                tape.start(new StartAuctionEncoder()).millis(dice.spoil(millis)).putBooks(bits, 0, bits.length));
+    }
+
+    void startAuction() {
+        startAuction(
+                Stream.generate(() -> dice.pick(world.markets))
+                        .limit(dice.oneOf(0, 1, 1, 2))
+                        .toList(),
+                dice.oneIn(10) ? dice.oneOf(999, 86_400_000, 86_400_001) : 1_000);
+    }
+
     void haltOrResume() {
         if (dice.oneIn(3)) {
             setStatus(dice.pick(world.markets), dice.pick(STATUSES));
         } else {
             world.markets.forEach(market -> setStatus(market, InstrumentStatus.Open));
+            if (world.uses(Feature.AUCTIONS)) {
+                startAuction(List.of(), 1_000);
+            }
         }
     }
 

@@ -142,6 +142,14 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(Feature.QUOTES, 1, unspoiled(1, backlogs::longPull));
         weigh(Feature.QUOTES, 1, unspoiled(8, () -> backlogs.manyBecomeVoid(true)));
         weigh(Feature.EXPIRY, 1, unspoiled(8, () -> backlogs.manyBecomeVoid(false)));
+        weigh(Feature.STOPS, 1, unspoiled(8, backlogs::burstOfTriggers));
+        weigh(Feature.AUCTIONS, 4, operators::startAuction);
+        weigh(Feature.AUCTIONS, 1, unspoiled(2, backlogs::largeAuction));
+        weigh(Feature.FIX, 1_200, new FixEngines(dice, world, tape, new ClearingFirms(dice, world, tape), orders)::act);
+        Staff staff = new Staff(dice, world, tape, operators);
+        weigh(Feature.ROLES, 8, () -> staff.delegate(() -> dice.pick(actions).run()));
+        weigh(Feature.FEE_TIERS, 10, staff::defineTier);
+        weigh(Feature.FEE_TIERS, 20, staff::assignTier);
     }
 
     /** Goes on until at least this many records exist in all. */

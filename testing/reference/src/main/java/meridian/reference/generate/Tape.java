@@ -1,8 +1,10 @@
 package meridian.reference.generate;
 
+import java.util.Arrays;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
@@ -27,6 +29,9 @@ final class Tape {
     private final UnsafeBuffer spare = new UnsafeBuffer(new byte[32]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private int unusedBytes;
+    /** The session that sends what is meant to come from the operator. */
+    int operator = World.OPERATOR;
+
     long sequence;
     long nowNanos = 1_800_000_000_000L * MILLISECOND;
 
@@ -48,6 +53,16 @@ final class Tape {
         return start(encoder, buffer);
     }
 
+    /** Makes the message that has been started the cargo of a new one. */
+    FixRequestEncoder carry(MessageEncoderFlyweight cargo) {
+        int length = HEADER + cargo.encodedLength();
+        byte[] bytes = Arrays.copyOf(buffer.byteArray(), dice.spoils() ? spoil(length) : length);
+        FixRequestEncoder request = start(new FixRequestEncoder());
+        buffer.putBytes(HEADER + FixRequestEncoder.BLOCK_LENGTH, bytes);
+        leaveOff(-bytes.length);
+        return request;
+    }
+
     /** The next message goes without its last bytes. */
     void leaveOff(int bytes) {
         unusedBytes = bytes;
@@ -58,7 +73,7 @@ final class Tape {
         if (world.unopenedSessions.contains(sessionId) && !dice.spoils()) {
             return false; // No sound sequencer would number it.
         }
-        int writerId = dice.spoils() ? dice.between(0, 12) : sessionId;
+        int writerId = dice.spoils() ? dice.between(0, 12) : sessionId == World.OPERATOR ? operator : sessionId;
         buffer.putLong(HEADER, world.requestsBySession.get(writerId) + 1L);
         world.lastRequestPassed = false;
         send(RecordKind.REQUEST, writerId, message);
@@ -70,14 +85,7 @@ final class Tape {
                 ? KnownVersions.ALL.blockLength(ClusterVersions.FIRST, message.sbeTemplateId())
                 : ClusterVersions.WHOLE;
         int length = reframe(HEADER + Math.min(known, message.encodedLength()) - unusedBytes);
-        if (dice.spoils()) {
-            length = damage(length);
-            for (Feature feature : Feature.values()) {
-                if (!world.features.isEmpty() && !world.uses(feature)) {
-                    feature.eraseFrom(buffer);
-                }
-            }
-        }
+        length = dice.spoils() ? spoil(length) : length;
         int template = buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset());
         if (template == SetVersionEncoder.TEMPLATE_ID
                 || (template == ActivateEncoder.TEMPLATE_ID && (buffer.getByte(ACTIVATE_RULES) & 0xFF) > 2)) {
@@ -119,6 +127,16 @@ final class Tape {
     }
 
     /** Returns the new length. */
+    private int spoil(int length) {
+        int newLength = damage(length);
+        for (Feature feature : Feature.values()) {
+            if (!world.features.isEmpty() && !world.uses(feature)) {
+                feature.eraseFrom(buffer);
+            }
+        }
+        return newLength;
+    }
+
     private int damage(int length) {
         header.wrap(buffer, 0);
         switch (dice.between(0, 7)) {

@@ -21,6 +21,7 @@ final class Account {
 
     int maxOpenOrders;
     int maxIcebergs;
+    int feeTier;
     /** Null while it is off. */
     Protections.Protection protection;
 

@@ -7,7 +7,6 @@ import meridian.protocol.sbe.AmendAccountDecoder;
 import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 
 /** Section 14: new terms for an instrument, an account or a session. */
@@ -24,10 +23,7 @@ final class Amendments {
 
     void amendInstrument(AmendInstrumentDecoder request) {
         venue.requireFinal(4);
-        Instrument book = venue.instrument(request.instrumentId());
-        require(
-                book.status != InstrumentStatus.Delisted && book.status != InstrumentStatus.Uncrossing,
-                RejectReason.InstrumentNotOpen);
+        Instrument book = venue.changeable(request.instrumentId());
         require(
                 request.expectedAmendments() == book.amendments,
                 RejectReason.StaleAmendment,

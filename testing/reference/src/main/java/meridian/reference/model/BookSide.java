@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import meridian.protocol.sbe.Side;
@@ -16,6 +17,9 @@ final class BookSide {
 
     private final TreeMap<Long, Level> levels;
     private Level top;
+
+    /** An auction's count is at this order, or null. It moves on when the order leaves. */
+    Order nextToCount;
 
     /** A queue, linked through its orders. */
     static final class Level {
@@ -79,6 +83,7 @@ final class BookSide {
         order.shown -= quantity;
         level.shown -= quantity;
         if (order.shown == 0) {
+            nextToCount = order == nextToCount ? behind(order) : nextToCount;
             link(level, order.ahead, order.behind);
         }
         if (level.first == null) {
@@ -87,6 +92,15 @@ final class BookSide {
             findTop();
         }
         return level.shown;
+    }
+
+    /** The next in priority, or null. */
+    Order behind(Order order) {
+        if (order.behind != null) {
+            return order.behind;
+        }
+        Map.Entry<Long, Level> next = levels.higherEntry(order.price);
+        return next == null ? null : next.getValue().first;
     }
 
     private void findTop() {

@@ -53,14 +53,14 @@ final class Cancelling {
     }
 
     void cancel(Order order, CancelReason reason) {
-        outputs.cancelled(order, reason, false);
         end(order);
+        outputs.cancelled(order, reason, false);
     }
 
     /** @param outcome whether the order's own session has asked, so that this is its request's outcome */
     void cancelAsRequested(Order order, boolean outcome) {
-        outputs.cancelled(order, CancelReason.Requested, outcome);
         end(order);
+        outputs.cancelled(order, CancelReason.Requested, outcome);
         cancelPartnerOf(order);
     }
 
@@ -204,6 +204,7 @@ final class Cancelling {
 
     private void end(Order order) {
         showAtMost(order, 0);
+        order.cancelled = order.open;
         order.lowerTo(0);
         openOrders.remove(order);
     }

@@ -53,6 +53,10 @@ final class Clearing {
     }
 
     void logOn(ClearingLogonDecoder logon) {
+        if (venue.session(logon.sessionId()).kind == SessionKind.Trader) {
+            logOnTrader(venue.session(logon.sessionId()), logon);
+            return;
+        }
         Session session = session(logon.sessionId());
         String compId = compId(logon::senderCompId);
         if (compId == null || !(session.senderCompId.isEmpty() || session.senderCompId.equals(compId))) {
@@ -62,18 +66,17 @@ final class Clearing {
         if (logon.fixesCompId() == Flag.Yes) {
             session.senderCompId = compId;
         }
-        if (session.resumeLimit != 0) {
-            outputs.clearingNumberReserved(session, 0);
-        }
+
         session.received = logon.msgSeqNum() < 1 ? 0 : Math.min(session.received, logon.msgSeqNum() - 1);
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes);
-        session.logon = session.clearingMessages;
+        accept(session, logon);
     }
 
     void reserveNumber(ReserveClearingNumberDecoder reservation) {
-        Session session = session(reservation.sessionId());
+        Session session = withReports(reservation.sessionId());
         if (reservation.logon() == session.logon) {
-            session.received = reservation.received() > 0 ? reservation.received() : session.received;
+            session.received = reservation.received() > (session.speaksFix ? session.received : 0)
+                    ? reservation.received()
+                    : session.received;
         } else if (reservation.token() >= 0) {
             return;
         }
@@ -81,7 +84,7 @@ final class Clearing {
     }
 
     void resume(ClearingResumeDecoder resume) {
-        Session session = session(resume.sessionId());
+        Session session = withReports(resume.sessionId());
         if (resume.logon() != session.logon) {
             return;
         }
@@ -98,6 +101,48 @@ final class Clearing {
     void onTimelineStarted() {
         venue.isLaterTimeline = venue.sequence > 1;
         venue.sessions.values().forEach(Session::limitResuming);
+    }
+
+    /** Section 17. */
+    private void logOnTrader(Session session, ClearingLogonDecoder logon) {
+        venue.requireFinal(4);
+        if (!session.speaksFix) {
+            session.speaksFix = true;
+            if (logon.msgSeqNum() > 1) {
+                outputs.clearingNumberReserved(session, 0);
+            }
+            if (venue.isLaterTimeline) {
+                session.limitResuming();
+            }
+        }
+        String compId = compId(logon::senderCompId);
+        boolean resumes = (session.senderCompId.isEmpty() || session.senderCompId.equals(compId))
+                && logon.msgSeqNum() > session.received;
+        if (compId == null || !(resumes || logon.resets() == Flag.Yes)) {
+            venue.count(Case.FIX_LOGON_REFUSED);
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No);
+            return;
+        }
+        session.senderCompId = compId;
+        if (logon.resets() == Flag.Yes) {
+            session.received = 0;
+            session.resumeLimit = 0;
+            session.reportsKept = 0;
+            session.origin = session.clearingMessages;
+        }
+        accept(session, logon);
+    }
+
+    private void accept(Session session, ClearingLogonDecoder logon) {
+        if (session.resumeLimit != 0) {
+            outputs.clearingNumberReserved(session, 0);
+        }
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes);
+        session.logon = session.clearingMessages;
+    }
+
+    private Session withReports(int id) {
+        return venue.session(id).speaksFix ? venue.session(id) : session(id);
     }
 
     private Session session(int id) {

@@ -42,6 +42,10 @@ final class Disks {
                 .orElse(DiskLevel.Ample);
     }
 
+    boolean areAmple() {
+        return level == DiskLevel.Ample;
+    }
+
     boolean areFull() {
         return level == DiskLevel.Full;
     }

@@ -26,6 +26,7 @@ import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
@@ -50,16 +51,20 @@ import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.RiskAliveDecoder;
+import meridian.protocol.sbe.SetAccountTierDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
+import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
+import meridian.protocol.sbe.SetRolesDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.StartAuctionDecoder;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
@@ -84,6 +89,7 @@ public final class Exchange implements RecordHandler {
     private final Prices prices;
     private final Protections protections;
     private final Timers timers;
+    private final Auctions auctions;
     private final FollowUp followUp;
 
     public Exchange(OutputHandler handler) {
@@ -97,7 +103,8 @@ public final class Exchange implements RecordHandler {
         Trading trading = new Trading(venue, outputs, openOrders, cancelling, matching);
         Stops stops = new Stops(venue, outputs, openOrders, cancelling, trading);
         OrderChanges changes = new OrderChanges(venue, outputs, cancelling, trading, stops);
-        followUp = new FollowUp(venue, cancelling, stops);
+        auctions = new Auctions(venue, outputs, cancelling, matching, settlement);
+        followUp = new FollowUp(venue, cancelling, stops, auctions);
         Rollback rollback = new Rollback(venue, followUp, protections, timers);
         prices = new Prices(venue, outputs, cancelling);
         membership = new Membership(venue, outputs, cancelling);
@@ -106,10 +113,12 @@ public final class Exchange implements RecordHandler {
         liquidation = new Liquidation(venue, outputs, cancelling, matching, settlement);
         delisting = new Delisting(venue, cancelling, settlement);
 
-        Markets markets = new Markets(venue, outputs, delisting);
+        Markets markets = new Markets(venue, auctions, delisting);
         Transfers transfers = new Transfers(venue, outputs);
 
-        requests = new Requests(venue, outputs, changes, timers);
+        FixRequests fix = new FixRequests(venue, payload, outputs);
+        StaffRoles roles = new StaffRoles(venue);
+        requests = new Requests(venue, outputs, changes, timers, fix, roles);
         requests.on(new NewOrderDecoder(), TRADERS, trading::newOrder);
         requests.on(new CancelOrderDecoder(), TRADERS, changes::cancel);
         requests.on(new ReplaceOrderDecoder(), TRADERS, changes::replace);
@@ -157,6 +166,14 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new AmendInstrumentDecoder(), OPERATORS, amendments::amendInstrument);
         requests.thenDone(new AmendAccountDecoder(), OPERATORS, amendments::amendAccount);
         requests.thenDone(new AmendSessionDecoder(), OPERATORS, amendments::amendSession);
+        requests.thenDone(new StartAuctionDecoder(), OPERATORS, auctions::start);
+        requests.on(new FixRequestDecoder(), TRADERS, (session, request) -> fix.answer(session));
+        requests.on(new SetRolesDecoder(), OPERATORS, (sender, request) -> {
+            roles.set(sender, request);
+            outputs.done(sender);
+        });
+        requests.thenDone(new SetFeeTierDecoder(), OPERATORS, venue.fees::define);
+        requests.thenDone(new SetAccountTierDecoder(), OPERATORS, venue.fees::assign);
     }
 
     @Override
@@ -167,8 +184,10 @@ public final class Exchange implements RecordHandler {
         venue.nowNanos = timeNanos;
         liquidation.onGapBetweenRecords(gapNanos);
         governance.onGapBetweenRecords(gapNanos);
+        auctions.onGapBetweenRecords(gapNanos);
         payload.wrap(buffer, offset, length, venue.version);
         cancelling.onRecord();
+        venue.fixMessage = null;
         Session session = venue.sessions.get(writerId);
         try {
             if (votes.reject(venue)) {
@@ -178,7 +197,7 @@ public final class Exchange implements RecordHandler {
             } else if (kind == RecordKind.SERVICE) {
                 onService(writerId);
             } else if (session != null) {
-                onSessionRecord(kind, session, length);
+                onSessionRecord(kind, session);
             }
         } catch (Rejection rejection) {
             // Any other record that fails a check is ignored: there is nobody to tell.
@@ -187,7 +206,7 @@ public final class Exchange implements RecordHandler {
             }
         }
         if (venue.firstTriggered != null) {
-            followUp.step(venue.firstTriggered);
+            followUp.afterTriggering(venue.firstTriggered);
             venue.firstTriggered = null;
         }
         protections.afterRecord();
@@ -244,6 +263,7 @@ public final class Exchange implements RecordHandler {
         venue.tags.onTick();
         timers.clearVoidOrders();
         cancelling.onTick();
+        auctions.onTick();
         followUp.round();
         delisting.onTick();
         liquidation.onTick();
@@ -262,10 +282,10 @@ public final class Exchange implements RecordHandler {
         }
     }
 
-    private void onSessionRecord(RecordKind kind, Session session, int length) {
+    private void onSessionRecord(RecordKind kind, Session session) {
         if (kind == RecordKind.REQUEST) {
             session.requests++;
-            requests.perform(session, payload, length);
+            requests.perform(session, payload);
         } else if (kind == RecordKind.LOGOUT) {
             membership.logOut(session);
         } else if (payload.template() == LoginDecoder.TEMPLATE_ID) {

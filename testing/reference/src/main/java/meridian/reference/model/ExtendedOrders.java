@@ -78,14 +78,11 @@ final class ExtendedOrders {
             checkExpiry(order, request.expiresAt());
             order.expiresAt = request.expiresAt();
         }
+        order.partner = partner(order, request.pairedWith());
         if (order.waits()) {
             stops.checkNew(order);
-            order.partner = partner(order, request.pairedWith());
         } else {
-            trading.checkTerms(order);
-            trading.checkRoom(order);
-            order.partner = partner(order, request.pairedWith());
-            trading.checkRiskAndBook(order);
+            trading.check(order);
         }
     }
 
@@ -139,6 +136,7 @@ final class ExtendedOrders {
     /** Gives the order its price and quantity, and returns the meetings of the walk that found them. */
     private int sizeByAmount(Order order, long amount) {
         Instrument book = order.instrument;
+        trading.checkAuction(order);
         requireAtLeast(amount, book.minNotional, RejectReason.NotionalTooSmall);
         requireAtMost(amount, Math.min(book.maxNotional, Terms.MAX_NOTIONAL), RejectReason.NotionalTooLarge);
         trading.checkRoom(order);

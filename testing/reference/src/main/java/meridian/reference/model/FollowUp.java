@@ -9,30 +9,37 @@ import meridian.protocol.sbe.InstrumentStatus;
 final class FollowUp {
     private static final int STEP_WORK = 1_000;
     private static final int ROUND_WORK = 5_000;
-    private static final long PROCEED_INTERVAL_NANOS = 2 * Numbers.MILLION;
+    private static final long NANOS_PER_WORK = 400;
 
     private final Venue venue;
     private final Cancelling cancelling;
     private final Stops stops;
+    private final Auctions auctions;
     private int lastTurn;
-    private long lastProceedingNanos;
+    private long pacedNanos;
 
-    FollowUp(Venue venue, Cancelling cancelling, Stops stops) {
+    FollowUp(Venue venue, Cancelling cancelling, Stops stops, Auctions auctions) {
+        this.auctions = auctions;
         this.venue = venue;
         this.cancelling = cancelling;
         this.stops = stops;
     }
 
     void onProceed() {
-        if (nextBusy() == null) {
-            return;
-        }
-        if (venue.nowNanos - lastProceedingNanos < PROCEED_INTERVAL_NANOS) {
+        if (pacedNanos - venue.nowNanos < 2 * Numbers.MILLION) {
+            round();
+        } else {
             venue.count(Case.PROCEED_TOO_SOON);
-            return;
         }
-        lastProceedingNanos = venue.nowNanos;
-        round();
+    }
+
+    /** For the end of a record that has triggered an order there. */
+    void afterTriggering(Instrument book) {
+        if (pacedNanos - venue.nowNanos < 10 * Numbers.MILLION) {
+            step(book);
+        } else {
+            venue.count(Case.TRIGGERED_WITHOUT_STEP);
+        }
     }
 
     void round() {
@@ -46,17 +53,20 @@ final class FollowUp {
     }
 
     /** Returns its work. */
-    int step(Instrument book) {
+    private int step(Instrument book) {
         int work = 0;
         for (IntSupplier item = nextItem(book); item != null && work < STEP_WORK; item = nextItem(book)) {
             work += item.getAsInt();
+        }
+        if (work > 0) {
+            pacedNanos = Math.max(pacedNanos, venue.nowNanos) + work * NANOS_PER_WORK;
         }
         return work;
     }
 
     void forget() {
         lastTurn = 0;
-        lastProceedingNanos = 0;
+        pacedNanos = 0;
     }
 
     /** Null if no book is. */
@@ -69,6 +79,9 @@ final class FollowUp {
 
     /** An item returns its work. Null unless the book is busy. */
     private IntSupplier nextItem(Instrument book) {
+        if (book.auction != null) {
+            return auctions.nextItem(book);
+        }
         if (book.waiting.isEmpty()) {
             return null;
         }

@@ -59,6 +59,9 @@ final class Instrument {
     long finestLot;
 
     int amendments;
+    /** Null unless the status is Auction or Uncrossing. */
+    Auctions.Auction auction;
+
     Feeds feeds;
     long feedMessages;
     InstrumentStatus status = InstrumentStatus.Open;
@@ -136,6 +139,19 @@ final class Instrument {
 
     BookSide side(Side side) {
         return side == Side.Buy ? bids : asks;
+    }
+
+    boolean isCrossed() {
+        return bids.best() != null && bids.best().crossed() != null;
+    }
+
+    /** For an execution in a meeting. */
+    void onExecution(long price) {
+        if (!perpetual && !indexIsLive(venue.nowNanos)) {
+            venue.count(Case.TRADE_MOVES_SPOT_BAND);
+            reference = price;
+        }
+        lastTrade = venue.version >= 4 ? price : 0;
     }
 
     long up(long price, long quantity) {
@@ -233,7 +249,7 @@ final class Instrument {
         }
     }
 
-    private static void checkMultiple(long value, long unit, long most, RejectReason otherwise) {
+    static void checkMultiple(long value, long unit, long most, RejectReason otherwise) {
         requireAtMost(value, most, otherwise);
         require(value > 0 && value % unit == 0, otherwise, unit, value);
     }

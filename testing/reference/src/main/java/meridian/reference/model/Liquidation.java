@@ -337,7 +337,7 @@ final class Liquidation {
 
         Order other = Order.closing(venue.sequence, counterparty, instrument, price, quantity);
         Execution execution = settlement.execution(price, quantity, other.notionalAsMaker(quantity));
-        outputs.unshownTrade(other, quantity);
+        outputs.unshownTrade(other, execution);
         settlement.fillWhole(other, Liquidity.Deleveraging, execution);
         settlement.fill(order, Liquidity.Deleveraging, execution, 0);
         cancelling.trimBeside(other, CancelReason.Deleveraging);

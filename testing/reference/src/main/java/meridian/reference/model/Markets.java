@@ -29,14 +29,14 @@ final class Markets {
     private static final BigDecimal BUDGET = BigDecimal.valueOf(5 * Terms.MAX_NOTIONAL);
 
     private final Venue venue;
-    private final Outputs outputs;
+    private final Auctions auctions;
     private final Delisting delisting;
     private final Set<String> assetSymbols = new HashSet<>();
     private final Map<String, Instrument> newestBySymbol = new HashMap<>();
 
-    Markets(Venue venue, Outputs outputs, Delisting delisting) {
+    Markets(Venue venue, Auctions auctions, Delisting delisting) {
         this.venue = venue;
-        this.outputs = outputs;
+        this.auctions = auctions;
         this.delisting = delisting;
     }
 
@@ -53,6 +53,9 @@ final class Markets {
     }
 
     void listInstrument(ListInstrumentDecoder listing) {
+        if (listing.auctionMillis() != 0) {
+            auctions.checkDuration(listing.auctionMillis());
+        }
         int id = listing.instrumentId();
         require(between(id, 1, Numbers.MAX_SMALL_ID) && Numbers.isKnown(listing.kind()), RejectReason.InvalidField);
         String symbol = validSymbol(listing::symbol);
@@ -81,7 +84,12 @@ final class Markets {
         venue.memory.take(counts -> counts.perpetuals += spot ? 0 : 1);
         newestBySymbol.put(symbol, instrument);
         venue.instruments.put(id, instrument);
-        outputs.instrumentUpdate(instrument);
+        if (listing.auctionMillis() == 0) {
+            auctions.setStatus(instrument, InstrumentStatus.Open);
+        } else {
+            venue.count(Case.LISTED_IN_AUCTION);
+            auctions.begin(instrument, listing.auctionMillis());
+        }
     }
 
     void setStatus(SetInstrumentStatusDecoder request) {
@@ -94,12 +102,11 @@ final class Markets {
                     RejectReason.StaleIndex,
                     Case.DELISTING_ON_UNTRUSTED_INDEX);
         }
-        instrument.status = request.status();
-        venue.lookAtSources(instrument);
+        require(request.status() != InstrumentStatus.Open || !instrument.isCrossed(), RejectReason.BookCrossed);
+        auctions.setStatus(instrument, request.status());
         if (instrument.status == InstrumentStatus.Delisted) {
             delisting.begin(instrument);
         }
-        outputs.instrumentUpdate(instrument);
     }
 
     void setFeeds(SetFeedsDecoder request) {

@@ -108,11 +108,7 @@ final class MassQuotes {
 
     /** Returns the entry's result. */
     private long enter(Order entry) {
-        RejectReason refusal = Rejection.reasonOf(() -> {
-            trading.checkTerms(entry);
-            trading.checkRoom(entry);
-            trading.checkRiskAndBook(entry);
-        });
+        RejectReason refusal = Rejection.reasonOf(() -> trading.check(entry));
         if (refusal != null) {
             venue.count(Case.QUOTE_LEFT_OUT);
             return -refusal.value();

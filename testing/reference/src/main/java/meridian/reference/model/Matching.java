@@ -36,7 +36,7 @@ final class Matching {
     /** For a trader's order that has been accepted or replaced. Returns how many meetings it had. */
     int enter(Order order) {
         cancelling.trimBeside(order, CancelReason.ReduceOnly);
-        CancelReason stopped = match(order, price -> Long.MAX_VALUE);
+        CancelReason stopped = order.instrument.auction != null ? null : match(order, price -> Long.MAX_VALUE);
         if (stopped != null) {
             cancelling.cancel(order, stopped);
         } else if (order.open > 0 && order.mayRest()) {
@@ -93,6 +93,7 @@ final class Matching {
         Execution shown = execution(maker, quantity);
         outputs.bookTrade(maker, quantity, maker.instrument.side(maker.side).reduce(maker, quantity));
         settle(maker, taker, shown);
+        protections.count(maker, shown.notional());
         if (maker.shown > 0 || maker.open == 0) {
             return;
         }
@@ -101,7 +102,7 @@ final class Matching {
         if (refilledBefore && taker.open > 0 && wanted.applyAsLong(maker.price) > 0) {
             venue.count(taker.session == null ? Case.LIQUIDATION_EXECUTES_RESERVE : Case.ICEBERG_RESERVE_EXECUTED);
             Execution reserve = execution(maker, least(taker.open, maker.open, wanted.applyAsLong(maker.price)));
-            outputs.unshownTrade(maker, reserve.quantity());
+            outputs.unshownTrade(maker, reserve);
             settle(maker, taker, reserve);
         }
         if (maker.open > 0) {
@@ -117,28 +118,25 @@ final class Matching {
                     Case.ROUNDED_NOTIONAL);
             venue.countIf(Math.multiplyHigh(maker.price, quantity) != 0, Case.PRODUCT_BEYOND_64_BITS);
         }
-        if (!instrument.perpetual && !instrument.indexIsLive(venue.nowNanos)) {
-            venue.count(Case.TRADE_MOVES_SPOT_BAND);
-            instrument.reference = maker.price;
-        }
-        instrument.lastTrade = venue.version >= 4 ? maker.price : 0;
+        instrument.onExecution(maker.price);
         return settlement.execution(maker.price, quantity, maker.notionalAsMaker(quantity));
     }
 
-    private void settle(Order maker, Order taker, Execution execution) {
+    /** Settles both sides, cancels their partners, and looks at the sources of triggers. */
+    void settle(Order maker, Order taker, Execution execution) {
         Instrument instrument = maker.instrument;
         boolean liquidation = taker.session == null;
-        long makerFeeBps = liquidation ? Math.max(0, maker.makerFeeBps()) : maker.makerFeeBps();
-        venue.countIf(maker.heldFeeBps < instrument.makerFeeBps, Case.MAKER_PAYS_HELD_RATE);
+        long takerFeeBps = liquidation ? 0 : venue.fees.takerBps(taker);
+        long makerFeeBps = venue.fees.makerBps(maker, takerFeeBps);
         settlement.fill(maker, Liquidity.Maker, execution, makerFeeBps);
         settlement.coverAfterFill(maker);
         if (liquidation) {
             settlement.fill(taker, Liquidity.Liquidation, execution, 0);
         } else {
-            settlement.fill(taker, Liquidity.Taker, execution, instrument.takerFeeBps);
+            settlement.fill(taker, Liquidity.Taker, execution, takerFeeBps);
             settlement.coverAfterFill(taker);
         }
-        protections.count(maker, execution.notional());
+
         venue.countIf(maker.partner != null || taker.partner != null, Case.PAIR_ENDED_BY_EXECUTION);
         cancelling.cancelPartnerOf(maker);
         cancelling.cancelPartnerOf(taker);

@@ -95,7 +95,7 @@ final class OpenOrders {
             venue.expiring.remove(order);
         }
         if (order.tag != null) {
-            venue.tags.onOrderEnded(order.tag);
+            venue.tags.end(order);
         }
         venue.quotes -= order.isQuote() ? 1 : 0;
         order.session.remove(order);

@@ -40,11 +40,14 @@ final class Order {
 
     long trigger;
     Order partner;
-    Tags.Tag tag;
+    String tag;
     /** 0 for never. */
     long expiresAt;
 
     long heldFeeBps;
+    /** What was open when it was cancelled. */
+    long cancelled;
+
     long display;
     long price;
     long reservedMark;
@@ -136,10 +139,6 @@ final class Order {
             return CancelReason.Protection;
         }
         return stage == Stage.ACTIVE && hasLapsed() ? CancelReason.MarkMoved : null;
-    }
-
-    long makerFeeBps() {
-        return Math.min(instrument.makerFeeBps, heldFeeBps);
     }
 
     private boolean hasLapsed() {

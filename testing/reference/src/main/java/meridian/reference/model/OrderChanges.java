@@ -134,8 +134,8 @@ final class OrderChanges {
             return open(session, orderRef);
         }
         require(Tags.isValid(tagText) && sessionId == 0 && orderRef == 0, RejectReason.InvalidField);
-        Tags.Tag tag = Venue.found(venue.tags.find(account, tagText), RejectReason.UnknownOrder);
-        Order order = open(tag.session(), tag.orderRef());
+        Order order = venue.tags.takerOf(account, tagText);
+        require(order != null && order.open > 0 && order.tag.equals(tagText), RejectReason.UnknownOrder);
         venue.count(Case.ORDER_FOUND_BY_TAG);
         return order;
     }
@@ -150,6 +150,8 @@ final class OrderChanges {
     }
 
     private static void checkAllowsCancels(Instrument instrument) {
-        require(instrument.status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
+        require(
+                instrument.status != InstrumentStatus.Halted && instrument.status != InstrumentStatus.Uncrossing,
+                RejectReason.InstrumentNotOpen);
     }
 }

@@ -1,8 +1,10 @@
 package meridian.reference.model;
 
+import java.util.Optional;
 import java.util.function.Function;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
+import meridian.protocol.sbe.AuctionUpdateEncoder;
 import meridian.protocol.sbe.BalanceChangedEncoder;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
 import meridian.protocol.sbe.BookOrderReducedEncoder;
@@ -17,6 +19,7 @@ import meridian.protocol.sbe.DoneEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixExecType;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentUpdateEncoder;
@@ -47,12 +50,14 @@ final class Outputs {
 
     private final Venue venue;
     private final OutputHandler handler;
+    private final FixReports fix;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     Outputs(Venue venue, OutputHandler handler) {
         this.venue = venue;
         this.handler = handler;
+        fix = new FixReports(venue, handler);
     }
 
     void loggedIn(Session session, long token) {
@@ -92,6 +97,7 @@ final class Outputs {
                         .detail(rejection.detail)
                         .allowed(NAMES_LIMITS ? rejection.allowed : 0)
                         .actual(NAMES_LIMITS ? rejection.actual : 0));
+        fix.rejected(session, rejection.reason);
     }
 
     void done(Session session) {
@@ -102,6 +108,7 @@ final class Outputs {
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .clientOrderId(session.requests));
+        fix.answered(session, FixExecType.Status, 0);
     }
 
     void accepted(Order order) {
@@ -116,6 +123,7 @@ final class Outputs {
                         .side(order.side)
                         .price(order.price)
                         .quantity(order.open));
+        fix.report(order, FixExecType.Accepted, true);
     }
 
     void accepted(Order order, ExtendedOrderDecoder request) {
@@ -137,6 +145,7 @@ final class Outputs {
                         .expiresAt(request.expiresAt())
                         .quoteAmount(request.quoteAmount())
                         .tag(request.tag()));
+        fix.report(order, FixExecType.Accepted, true);
     }
 
     /** @param refusal null if there is none */
@@ -152,6 +161,12 @@ final class Outputs {
         buffer.putByte(message.offset() + OrderTriggeredEncoder.refusalEncodingOffset(), (byte)
                 (refusal == null ? 0 : refusal.value()));
         respond(order.session, message);
+        fix.report(
+                order.session,
+                order,
+                FixExecType.Triggered,
+                false,
+                report -> Optional.ofNullable(refusal).ifPresent(report::refusal));
     }
 
     void doneForOrder(Session sender, Order order) {
@@ -206,8 +221,9 @@ final class Outputs {
                         .time(venue.nowNanos)
                         .clientOrderId(outcome ? order.session.requests : 0)
                         .orderRef(order.ref)
-                        .quantity(order.open)
+                        .quantity(order.cancelled)
                         .reason(reason));
+        fix.report(order.session, order, FixExecType.Cancelled, outcome, report -> report.cancelReason(reason));
     }
 
     void replaced(Order order, boolean keptPlace, boolean outcome) {
@@ -223,6 +239,7 @@ final class Outputs {
                         .quantity(order.filled + order.open)
                         .openQuantity(order.open)
                         .keptPlace(keptPlace ? Flag.Yes : Flag.No));
+        fix.report(order, FixExecType.Replaced, outcome);
     }
 
     void stopReplaced(Order order, boolean outcome) {
@@ -239,6 +256,7 @@ final class Outputs {
                         .openQuantity(order.open)
                         .keptPlace(Flag.No)
                         .triggerPrice(order.trigger));
+        fix.report(order, FixExecType.Replaced, outcome);
     }
 
     void massCancelled(Session session, int count, boolean unfinished) {
@@ -251,6 +269,7 @@ final class Outputs {
                         .clientOrderId(session.requests)
                         .count(count)
                         .unfinished(unfinished ? Flag.Yes : Flag.No));
+        fix.answered(session, FixExecType.MassCancelled, count);
     }
 
     void liquidated(Account account, int instrumentId, long quantity, long penalty, long insurancePaid) {
@@ -349,8 +368,19 @@ final class Outputs {
     }
 
     void filled(Order order, Liquidity liquidity, long price, long quantity, Settlement.Money money) {
+        Session session = order.session == null ? mainSession(order.account) : order.session;
+        fix.report(
+                session,
+                order,
+                FixExecType.Filled,
+                false,
+                report -> report.executionId(venue.lastExecutionId)
+                        .fee(money.fee())
+                        .liquidity(liquidity)
+                        .lastPrice(price)
+                        .lastQuantity(quantity));
         respond(
-                order.session == null ? mainSession(order.account) : order.session,
+                session,
                 new OrderFilledEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -394,7 +424,7 @@ final class Outputs {
                         .fee(money.fee())
                         .sinceLastReport(session.sinceLastReport)
                         .reportNumber(firm.reports)
-                        .timeline(timeline())
+                        .timeline(venue.timelineInReports())
                         .proceeds(money.proceeds())
                         .funding(money.funding())
                         .balance(order.account.funds(order.instrument.quote.id).balance));
@@ -416,11 +446,7 @@ final class Outputs {
                         .reference(reference)
                         .sinceLastReport(session.sinceLastReport)
                         .reportNumber(firm.reports)
-                        .timeline(timeline()));
-    }
-
-    private long timeline() {
-        return venue.isLaterTimeline ? Math.floorMod(venue.timelineId, 1L << 40) : 0;
+                        .timeline(venue.timelineInReports()));
     }
 
     void clearingNumberReserved(Session session, long token) {
@@ -450,6 +476,7 @@ final class Outputs {
                         .reportsKept(session.reportsKept)
                         .accepted(accepted)
                         .senderCompId(session.senderCompId)
+                        .origin(session.origin)
                         .origin(0));
     }
 
@@ -499,6 +526,21 @@ final class Outputs {
                         .impactNotional(instrument.impactNotional));
     }
 
+    void auctionUpdate(Instrument instrument, AuctionCount count, long endNanos) {
+        publish(
+                instrument,
+                new AuctionUpdateEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sequence(venue.sequence)
+                        .time(venue.nowNanos)
+                        .instrumentId((short) instrument.id)
+                        .number(instrument.feedMessages + 1)
+                        .price(count.price)
+                        .volume(count.volume())
+                        .imbalance(count.imbalance())
+                        .endsAt(endNanos));
+    }
+
     void bookOrderAdded(Order order, long levelQuantity) {
         publish(
                 order.instrument,
@@ -532,15 +574,15 @@ final class Outputs {
     }
 
     void bookTrade(Order maker, long quantity, long levelQuantity) {
-        trade(maker, maker.id, quantity, levelQuantity);
+        trade(maker, maker.id, maker.price, quantity, levelQuantity);
     }
 
     /** A trade of a quantity that the book never showed. */
-    void unshownTrade(Order maker, long quantity) {
-        trade(maker, 0, quantity, 0);
+    void unshownTrade(Order maker, Settlement.Execution execution) {
+        trade(maker, 0, execution.price(), execution.quantity(), 0);
     }
 
-    private void trade(Order maker, long orderId, long quantity, long levelQuantity) {
+    private void trade(Order maker, long orderId, long price, long quantity, long levelQuantity) {
         publish(
                 maker.instrument,
                 new BookTradeEncoder()
@@ -551,7 +593,7 @@ final class Outputs {
                         .number(maker.instrument.feedMessages + 1)
                         .orderId(orderId)
                         .side(maker.side)
-                        .price(maker.price)
+                        .price(price)
                         .quantity(quantity)
                         .levelQuantity(levelQuantity)
                         .executionId(venue.lastExecutionId));

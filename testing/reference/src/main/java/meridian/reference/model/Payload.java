@@ -17,8 +17,10 @@ final class Payload {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final UnsafeBuffer fields = new UnsafeBuffer(new byte[512]);
     private int version;
+    private int length;
 
-    void wrap(DirectBuffer buffer, int offset, int length, int clusterVersion) {
+    void wrap(DirectBuffer buffer, int offset, int newLength, int clusterVersion) {
+        length = newLength;
         version = clusterVersion;
         if (length >= HEADER) {
             bytes.wrap(buffer, offset, length);
@@ -32,6 +34,14 @@ final class Payload {
         return bytes.capacity() >= HEADER
                 && header.schemaId() == MessageHeaderDecoder.SCHEMA_ID
                 && header.blockLength() == bytes.capacity() - HEADER;
+    }
+
+    int length() {
+        return length;
+    }
+
+    void copyBlockTo(UnsafeBuffer copy) {
+        copy.putBytes(0, bytes, HEADER, blockLength());
     }
 
     int blockLength() {
@@ -68,11 +78,11 @@ final class Payload {
         if (decoder instanceof MassQuoteDecoder && header.blockLength() >= MassQuoteDecoder.entriesEncodingOffset()) {
             return header.blockLength();
         }
-        int length = 0;
+        int whole = 0;
         for (int end : Layouts.appendedAt(decoder.sbeTemplateId())) {
-            length = end <= header.blockLength() ? end : length;
+            whole = end <= header.blockLength() ? end : whole;
         }
-        require(length > 0, RejectReason.Malformed);
-        return length;
+        require(whole > 0, RejectReason.Malformed);
+        return whole;
     }
 }

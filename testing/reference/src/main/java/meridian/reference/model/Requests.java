@@ -30,6 +30,8 @@ final class Requests {
     private final Outputs outputs;
     private final OrderChanges changes;
     private final Timers timers;
+    private final FixRequests fix;
+    private final StaffRoles roles;
     private final ById<Kind<?>> kindsByTemplate = new ById<>();
     private int declaredVersion = Governance.FIRST_VERSION;
 
@@ -40,7 +42,9 @@ final class Requests {
         }
     }
 
-    Requests(Venue venue, Outputs outputs, OrderChanges changes, Timers timers) {
+    Requests(Venue venue, Outputs outputs, OrderChanges changes, Timers timers, FixRequests fix, StaffRoles roles) {
+        this.fix = fix;
+        this.roles = roles;
         this.venue = venue;
         this.outputs = outputs;
         this.changes = changes;
@@ -64,7 +68,9 @@ final class Requests {
         });
     }
 
-    void perform(Session session, Payload payload, int length) {
+    void perform(Session session, Payload payload) {
+        fix.unwrap(session);
+        int length = payload.length();
         require(!session.disabled, RejectReason.SessionDisabled);
         require(!session.locked, RejectReason.LoginEnded);
         require(
@@ -101,7 +107,7 @@ final class Requests {
                     session.account != null && session.account.dueNanos - venue.nowNanos > Numbers.SECOND / 2,
                     Case.CLOSING_BEYOND_ALLOWANCE);
         }
-        int units = Math.max(1, (length + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
+        int units = fix.isOne() ? 1 : Math.max(1, (length + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
         venue.countIf(units > 1 && session.isRateLimited(), Case.REQUEST_OF_SEVERAL_UNITS);
         session.spend(usefulCancel ? units - 1 : units, venue.nowNanos);
         if (failed != null) {
@@ -128,7 +134,8 @@ final class Requests {
         payload.read(kind.decoder);
         require(kind.senders.contains(session.kind), RejectReason.NotPermitted);
         venue.check(!session.readOnly, RejectReason.NotPermitted, Case.REQUEST_WITH_READ_ONLY_KEY);
-        require(payload.isZeroBeyond(kind.decoder), RejectReason.FeatureNotActive);
+        roles.check(session, kind.decoder);
+        require(fix.isOne() || payload.isZeroBeyond(kind.decoder), RejectReason.FeatureNotActive);
         return kind;
     }
 }

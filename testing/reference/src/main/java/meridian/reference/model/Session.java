@@ -32,6 +32,8 @@ final class Session {
     boolean disabled;
     boolean ordersOnly;
     boolean readOnly;
+    int roles;
+    boolean speaksFix;
     boolean locked;
     boolean outdated;
     long requests;
@@ -39,7 +41,7 @@ final class Session {
     /** 0 while it is off. */
     long timerNanos;
 
-    // Of a Clearing session.
+    // Of a Clearing session, or a Trader that speaks FIX.
     Session firm = this;
     String senderCompId = "";
     long clearingMessages;
@@ -48,6 +50,7 @@ final class Session {
     long received;
     long resumeLimit;
     long reportsKept;
+    long origin;
 
     // Of a firm's first session.
     final List<Session> laterSessions = new ArrayList<>();
@@ -100,7 +103,7 @@ final class Session {
     }
 
     void limitResuming() {
-        if (kind == SessionKind.Clearing && resumeLimit == 0) {
+        if ((kind == SessionKind.Clearing || speaksFix) && resumeLimit == 0) {
             resumeLimit = clearingMessages + 1;
             reportsKept = firm.reports;
         }

@@ -1,7 +1,7 @@
 package meridian.reference.model;
 
-import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtMost;
 
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
@@ -27,8 +27,7 @@ final class Stops {
     /** Checks 1 to 6 of "Accepting a stop". */
     void checkNew(Order order) {
         checkValues(order, order.price, order.open, order.trigger);
-        int waiting = order.instrument.waiting.countOf(order.account);
-        require(waiting < MAX_WAITING, RejectReason.TooManyStops, MAX_WAITING, waiting);
+        requireAtMost(order.instrument.waiting.countOf(order.account) + 1, MAX_WAITING, RejectReason.TooManyStops);
         trading.checkRoom(order);
         venue.disks.check(order);
     }
@@ -43,6 +42,7 @@ final class Stops {
         order.instrument.waiting.add(order);
         venue.count(Case.STOP_REPLACED);
         outputs.stopReplaced(order, outcome);
+        venue.tags.onReplaced(order);
     }
 
     /** Returns the meetings of the order. */
@@ -77,7 +77,7 @@ final class Stops {
 
     private void checkValues(Order order, long price, long quantity, long trigger) {
         Instrument book = order.instrument;
-        require(between(trigger, 1, book.maxPrice) && trigger % book.tick == 0, RejectReason.InvalidTriggerPrice);
+        Instrument.checkMultiple(trigger, book.tick, book.maxPrice, RejectReason.InvalidTriggerPrice);
         long judged = order.atMarket ? trigger : price;
         book.checkTermsButTheBand(order, judged, judged, quantity);
         long extreme = order.queue.extreme();

@@ -19,13 +19,11 @@ final class Tags {
     private static final int MANY = 1_000;
 
     private final Venue venue;
-    private final Map<Account, Map<String, Tag>> byAccount = new HashMap<>();
+    private final Map<Account, Map<String, Order>> byAccount = new HashMap<>();
     private final Queue<Ended> ended = new ArrayDeque<>();
     private long count;
 
-    record Tag(String text, long orderId, Session session, long orderRef) {}
-
-    private record Ended(Tag tag, long runningNanos) {}
+    private record Ended(Account account, String tag, long runningNanos) {}
 
     Tags(Venue venue) {
         this.venue = venue;
@@ -49,19 +47,23 @@ final class Tags {
         return text.chars().allMatch(each -> between(each, 33, 126));
     }
 
-    /** Null unless the account has it. */
-    Tag find(Account account, String text) {
+    /** The order that took the tag, or null unless the account has it. */
+    Order takerOf(Account account, String text) {
         return of(account).get(text);
     }
 
     void check(Account account, String text) {
         venue.requireFinal(4);
         require(isValid(text), RejectReason.InvalidField);
-        Tag earlier = find(account, text);
+        Order earlier = takerOf(account, text);
         if (earlier != null) {
-            venue.countIf(!earlier.session.ordersByRef.containsKey(earlier.orderRef), Case.TAG_OF_ENDED_ORDER_REPEATED);
-            throw new Rejection(RejectReason.DuplicateTag, earlier.orderId, earlier.session.id, earlier.orderRef);
+            venue.countIf(earlier.open == 0, Case.TAG_OF_ENDED_ORDER_REPEATED);
+            throw new Rejection(RejectReason.DuplicateTag, earlier.id, earlier.session.id, earlier.ref);
         }
+        checkRoom(account);
+    }
+
+    void checkRoom(Account account) {
         long places = venue.memory.room() / 640;
         venue.check(
                 count < (of(account).size() < MANY ? places : places * 3 / 4),
@@ -73,26 +75,35 @@ final class Tags {
     void take(Order order, String text) {
         venue.memory.apply(this::countOneMore);
         count++;
-        order.tag = new Tag(text, order.id, order.session, order.ref);
-        byAccount.computeIfAbsent(order.account, first -> new HashMap<>()).put(text, order.tag);
+        order.tag = text;
+        byAccount.computeIfAbsent(order.account, first -> new HashMap<>()).put(text, order);
     }
 
-    void onOrderEnded(Tag tag) {
-        ended.add(new Ended(tag, venue.runningNanos));
+    /** Follows every replace. One by FIX gives the order a new tag. */
+    void onReplaced(Order order) {
+        if (venue.fixMessage != null) {
+            venue.count(Case.FIX_REPLACED);
+            end(order);
+            take(order, text(venue.fixMessage.fields()::clOrdId));
+        }
+    }
+
+    void end(Order order) {
+        ended.add(new Ended(order.account, order.tag, venue.runningNanos));
     }
 
     void onTick() {
         for (int taken = 0;
                 taken < MAX_PER_TICK && !ended.isEmpty() && venue.runningNanos - ended.peek().runningNanos > KEPT_NANOS;
                 taken++) {
-            Tag tag = ended.remove().tag;
-            of(tag.session.account).remove(tag.text);
+            Ended due = ended.remove();
+            of(due.account).remove(due.tag);
             count--;
             venue.count(Case.TAG_FORGOTTEN);
         }
     }
 
-    private Map<String, Tag> of(Account account) {
+    private Map<String, Order> of(Account account) {
         return byAccount.getOrDefault(account, Map.of());
     }
 

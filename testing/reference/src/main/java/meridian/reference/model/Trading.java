@@ -34,9 +34,7 @@ final class Trading {
     void newOrder(Session session, NewOrderDecoder request) {
         checkDeadline(session, request.deadline());
         Order order = draft(session, tradable(request.instrumentId()), request);
-        checkTerms(order);
-        checkRoom(order);
-        checkRiskAndBook(order);
+        check(order);
         outputs.accepted(order);
         openOrders.add(order);
         enter(order);
@@ -45,7 +43,9 @@ final class Trading {
     /** Check 1. */
     Instrument tradable(int instrumentId) {
         Instrument instrument = venue.instrument(instrumentId);
-        require(instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
+        require(
+                instrument.status == InstrumentStatus.Open || instrument.status == InstrumentStatus.Auction,
+                RejectReason.InstrumentNotOpen);
         return instrument;
     }
 
@@ -63,6 +63,18 @@ final class Trading {
         order.reduceOnly = request.reduceOnly() == Flag.Yes;
         order.display = request.displayQuantity();
         return order;
+    }
+
+    /** Checks 4 to 10. */
+    void check(Order order) {
+        checkAuction(order);
+        checkTerms(order);
+        checkRoom(order);
+        checkRiskAndBook(order);
+    }
+
+    void checkAuction(Order order) {
+        require(order.mayRest() || order.instrument.auction == null, RejectReason.NotInAuction);
     }
 
     /** Checks 4 to 6. */
@@ -121,6 +133,7 @@ final class Trading {
         cancelling.showAtMost(order, keepsPlace ? open : 0);
         order.amend(price, open, reserving);
         outputs.replaced(order, keepsPlace, outcome);
+        venue.tags.onReplaced(order);
         if (!keepsPlace) {
             enter(order);
         }

@@ -29,6 +29,7 @@ final class Venue {
     final Set<Order> icebergs = new HashSet<>();
     final NavigableSet<Order> expiring = new TreeSet<>(
             Comparator.<Order>comparingLong(order -> order.expiresAt).thenComparing(Order.BY_ID));
+    final Fees fees = new Fees(this);
     final Tags tags = new Tags(this);
     final PriceLog priceLog = new PriceLog();
     final Memory memory = new Memory(this);
@@ -62,6 +63,9 @@ final class Venue {
     /** The book on which the present record is to end with a step, or null. */
     Instrument firstTriggered;
 
+    /** Null unless the present record is a {@code FixRequest} in turn. */
+    FixMessage fixMessage;
+
     /** A clock that stands still during outages. */
     long runningNanos;
 
@@ -83,6 +87,15 @@ final class Venue {
 
     Instrument instrument(int id) {
         return found(instruments.get(id), RejectReason.UnknownInstrument);
+    }
+
+    /** For an amendment or an auction. */
+    Instrument changeable(int id) {
+        Instrument book = instrument(id);
+        require(
+                book.status != InstrumentStatus.Delisted && book.status != InstrumentStatus.Uncrossing,
+                RejectReason.InstrumentNotOpen);
+        return book;
     }
 
     Account account(int id) {
@@ -125,6 +138,10 @@ final class Venue {
     /** For what leaves lasting state. */
     void requireFinal(int needed) {
         require(finalVersion >= needed, RejectReason.FeatureNotActive);
+    }
+
+    long timelineInReports() {
+        return isLaterTimeline ? Math.floorMod(timelineId, 1L << 40) : 0;
     }
 
     void forgetTrust() {

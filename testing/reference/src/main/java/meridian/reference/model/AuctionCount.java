@@ -1,0 +1,90 @@
+package meridian.reference.model;
+
+import java.util.List;
+
+/** Section 16: one search for an auction's price, an order at a time. */
+final class AuctionCount {
+    /** 0 while it has none. */
+    long price;
+
+    boolean finished;
+
+    private final Venue venue;
+    private final Instrument book;
+    private final Tally bids;
+    private final Tally asks;
+
+    private static final class Tally {
+        final BookSide side;
+        long total;
+        long lastPrice;
+
+        Tally(BookSide side) {
+            this.side = side;
+            side.nextToCount = side.best();
+        }
+
+        /** 0 if it has none. */
+        long front(Tally other) {
+            return total > other.total ? lastPrice : side.nextToCount == null ? 0 : side.nextToCount.price;
+        }
+
+        void countNext() {
+            Order order = side.nextToCount;
+            total += order.open;
+            lastPrice = order.price;
+            side.nextToCount = side.behind(order);
+        }
+    }
+
+    AuctionCount(Venue venue, Instrument book) {
+        this.venue = venue;
+        this.book = book;
+        bids = new Tally(book.bids);
+        asks = new Tally(book.asks);
+    }
+
+    long volume() {
+        return price == 0 ? 0 : Math.min(bids.total, asks.total);
+    }
+
+    long imbalance() {
+        return price == 0 ? 0 : bids.total - asks.total;
+    }
+
+    void doItem(Cancelling cancelling) {
+        for (Tally tally : List.of(bids, asks)) {
+            Order next = tally.side.nextToCount;
+            if (next != null && next.voidReason(venue) != null) {
+                venue.count(Case.VOID_IN_COUNT);
+                cancelling.cancel(next, next.voidReason(venue));
+                return;
+            }
+        }
+        if (price == 0) {
+            seekPrice();
+            return;
+        }
+        for (Tally tally : List.of(bids, asks)) {
+            if (tally.side.nextToCount != null && tally.side.nextToCount.crosses(price)) {
+                tally.countNext();
+                return;
+            }
+        }
+        finished = true;
+    }
+
+    private void seekPrice() {
+        long bid = bids.front(asks);
+        long ask = asks.front(bids);
+        if (ask != 0 && bid >= ask) {
+            (bids.total <= asks.total ? bids : asks).countNext();
+        } else if (bids.total > 0 && asks.total > 0) {
+            long low = Math.max(asks.lastPrice, bid);
+            long high = ask == 0 ? bids.lastPrice : Math.min(bids.lastPrice, ask);
+            price = Math.min(high, Math.max(low, book.reference / book.tick * book.tick));
+        } else {
+            finished = true;
+        }
+    }
+}

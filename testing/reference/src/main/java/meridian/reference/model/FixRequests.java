@@ -1,0 +1,140 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
+import meridian.protocol.sbe.FixRequestKind;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.ShedDecoder;
+import meridian.protocol.sbe.TimeInForce;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Section 17: what a {@code FixRequest} is checked for before its cargo becomes the request. */
+final class FixRequests {
+    private static final int CARGO = FixRequestDecoder.BLOCK_LENGTH;
+    private static final int CARGO_BLOCK = CARGO + MessageHeaderDecoder.ENCODED_LENGTH;
+
+    private final Venue venue;
+    private final Payload payload;
+    private final Outputs outputs;
+    private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[1 << 17]);
+
+    FixRequests(Venue venue, Payload payload, Outputs outputs) {
+        this.venue = venue;
+        this.payload = payload;
+        this.outputs = outputs;
+    }
+
+    /** For every request, before check 1. Points the payload at the cargo, if that is to be the request. */
+    void unwrap(Session session) {
+        if (!isOne() || payload.blockLength() < FixRequestDecoder.BLOCK_LENGTH) {
+            return;
+        }
+        int cargoLength = payload.blockLength() - FixRequestDecoder.BLOCK_LENGTH;
+        payload.copyBlockTo(bytes);
+        FixRequestDecoder request = new FixRequestDecoder()
+                .wrap(bytes, 0, FixRequestDecoder.BLOCK_LENGTH, FixRequestDecoder.SCHEMA_VERSION);
+        FixRequestKind kind = request.kind();
+        if (!session.speaksFix
+                || request.logon() != session.logon
+                || request.msgSeqNum() <= session.received
+                || !Numbers.isKnown(kind)
+                || kind == FixRequestKind.None) {
+            venue.count(Case.FIX_OUT_OF_TURN);
+            return;
+        }
+        session.received = request.msgSeqNum();
+        Order repeated = kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace
+                ? venue.tags.takerOf(session.account, Tags.text(request::clOrdId))
+                : null;
+        Order named = namesAnOrder(kind) ? venue.tags.takerOf(session.account, Tags.text(request::origClOrdId)) : null;
+        Order own = named != null && named.session == session ? named : null;
+        RejectReason flaw = repeated != null
+                ? RejectReason.DuplicateTag
+                : Rejection.reasonOf(() -> check(request, own, cargoLength));
+        venue.fixMessage = new FixMessage(request, flaw, repeated != null ? repeated : own);
+        venue.countIf(flaw != null, Case.FIX_FLAWED);
+        if (flaw != null || kind == FixRequestKind.Status) {
+            return;
+        }
+        if (kind == FixRequestKind.Cancel) {
+            bytes.putLong(CARGO_BLOCK + CancelOrderDecoder.orderRefEncodingOffset(), own.ref);
+        } else if (kind == FixRequestKind.Replace) {
+            bytes.putLong(CARGO_BLOCK + ReplaceStopDecoder.orderRefEncodingOffset(), own.ref);
+            if (!own.waits()) {
+                bytes.putLong(CARGO_BLOCK + ReplaceStopDecoder.triggerPriceEncodingOffset(), 0);
+            }
+        }
+        payload.wrap(bytes, CARGO, cargoLength, venue.version);
+    }
+
+    /** Whether the payload is a {@code FixRequest}. */
+    boolean isOne() {
+        return payload.isFramed() && payload.template() == FixRequestDecoder.TEMPLATE_ID && venue.version >= 4;
+    }
+
+    /** The outcome of one whose cargo has not become the request. */
+    void answer(Session session) {
+        require(venue.fixMessage != null, RejectReason.LoginEnded);
+        require(venue.fixMessage.flaw() == null, venue.fixMessage.flaw());
+        venue.count(
+                venue.fixMessage.subject().open == 0 ? Case.FIX_STATUS_OF_ENDED_ORDER : Case.FIX_STATUS_OF_OPEN_ORDER);
+        outputs.done(session);
+    }
+
+    /** Checks 2 to 6. */
+    private void check(FixRequestDecoder request, Order order, int cargoLength) {
+        FixRequestKind kind = request.kind();
+        require(request.faultyTag() == 0, RejectReason.InvalidField);
+        require(!namesAnOrder(kind) || order != null, RejectReason.UnknownOrder);
+        if (kind == FixRequestKind.Status) {
+            return;
+        }
+        if (order != null) {
+            require(order.open > 0, RejectReason.UnknownOrder);
+            require(
+                    order.instrument.id == request.instrumentId() && request.code() == (order.buys() ? '1' : '2'),
+                    RejectReason.InvalidField);
+        }
+        if (kind == FixRequestKind.Replace) {
+            checkReplace(request, order);
+        }
+        int template = bytes.getShort(CARGO + MessageHeaderDecoder.templateIdEncodingOffset());
+        require(
+                cargoLength >= 16 && (template == ShedDecoder.TEMPLATE_ID || template == cargoOf(kind)),
+                RejectReason.Malformed);
+    }
+
+    private void checkReplace(FixRequestDecoder request, Order order) {
+        String tag = Tags.text(request::clOrdId);
+        require(
+                !tag.isEmpty()
+                        && Tags.isValid(tag)
+                        && (request.displayQuantity() == 0 || request.displayQuantity() == order.display)
+                        && (request.expiresAt() == 0
+                                || request.expiresAt() == (order.expiresAt == 0 ? -1 : order.expiresAt))
+                        && (request.postOnly() != Flag.Yes || order.timeInForce == TimeInForce.PostOnly)
+                        && (request.reduceOnly() != Flag.Yes || order.reduceOnly),
+                RejectReason.InvalidField);
+        venue.tags.checkRoom(order.account);
+    }
+
+    private static boolean namesAnOrder(FixRequestKind kind) {
+        return kind != FixRequestKind.NewOrder && kind != FixRequestKind.MassCancel;
+    }
+
+    private static int cargoOf(FixRequestKind kind) {
+        return switch (kind) {
+            case NewOrder -> ExtendedOrderDecoder.TEMPLATE_ID;
+            case Cancel -> CancelOrderDecoder.TEMPLATE_ID;
+            case Replace -> ReplaceStopDecoder.TEMPLATE_ID;
+            default -> MassCancelDecoder.TEMPLATE_ID;
+        };
+    }
+}
