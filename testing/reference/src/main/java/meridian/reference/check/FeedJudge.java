@@ -73,6 +73,7 @@ final class FeedJudge implements Judge {
 
     private void onSnapshotStart(SnapshotStartDecoder start) {
         snapshot = new RebuiltBook();
+        snapshot.noteStatus(start.buffer());
         trial.rules.onSign(instrumentId, start.sequence(), start.rules());
     }
 

@@ -15,10 +15,14 @@ import meridian.protocol.sbe.CancelAfterDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
+import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.DoneForOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixOrderReportDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.InstrumentAmendedDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
@@ -47,6 +51,7 @@ import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
 import meridian.protocol.sbe.StatementStartDecoder;
+import meridian.protocol.sbe.StopReplacedDecoder;
 import meridian.protocol.version.ClusterVersions;
 import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
@@ -65,6 +70,11 @@ public final class Messages {
             ReplaceOrderDecoder::new,
             MassCancelDecoder::new,
             ShedDecoder::new,
+            StopReplacedDecoder::new,
+            FixRequestDecoder::new,
+            FixOrderReportDecoder::new,
+            ClearingLogonDecoder::new,
+            ClearingLogonAnsweredDecoder::new,
             ExtendedOrderDecoder::new,
             ReplaceStopDecoder::new,
             CancelAccountOrderDecoder::new,

@@ -39,7 +39,7 @@ final class OwnOrders {
                 }
             }
             // A StopReplaced has its reference in the same place, and its terms say nothing about the rules.
-case OrderCancelledDecoder.TEMPLATE_ID, StopReplacedDecoder.TEMPLATE_ID ->
+            case OrderCancelledDecoder.TEMPLATE_ID, StopReplacedDecoder.TEMPLATE_ID ->
                 termsByRef.remove(
                         Messages.read(new OrderCancelledDecoder(), response).orderRef());
             case OrderReplacedDecoder.TEMPLATE_ID -> onReplaced(Messages.read(new OrderReplacedDecoder(), response));

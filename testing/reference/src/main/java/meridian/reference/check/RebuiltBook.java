@@ -19,7 +19,8 @@ import org.agrona.DirectBuffer;
 /** A book as a subscriber would build it, from nothing but the messages received. */
 final class RebuiltBook {
     private final TreeMap<Long, Level> bids = new TreeMap<>(Comparator.reverseOrder());
-    private final TreeMap<Long, Level> asks = new TreeMap<>(); private boolean open = true;
+    private final TreeMap<Long, Level> asks = new TreeMap<>();
+    private boolean open = true;
 
     private static final class Level {
         final Map<Long, Long> quantityByOrder = new LinkedHashMap<>();
@@ -47,9 +48,12 @@ final class RebuiltBook {
     }
 
     /** Returns what is wrong with the message, or null if it fits the book. */
-    String apply(DirectBuffer message) { noteStatus(message);
+    String apply(DirectBuffer message) {
+        noteStatus(message);
         BookOrderAddedDecoder change = change(message);
-        if (change == null) { return crossing(); }
+        if (change == null) {
+            return crossing();
+        }
         String problem = switch (Messages.template(message)) {
             case BookOrderAddedDecoder.TEMPLATE_ID ->
                 add(change.orderId(), change.side(), change.price(), change.quantity());
@@ -67,14 +71,23 @@ final class RebuiltBook {
         if (level.quantityByOrder.put(orderId, quantity) != null) {
             return "an order added twice";
         }
-        return crossing(); }
+        return crossing();
+    }
 
-/** Takes any message of the feed or of a snapshot. */
-void noteStatus(DirectBuffer message) { int template = Messages.template(message);
- if (template == InstrumentUpdateDecoder.TEMPLATE_ID || template == SnapshotStartDecoder.TEMPLATE_ID) { open = Messages.read(new InstrumentUpdateDecoder(), message).status() == InstrumentStatus.Open; } }
+    /** Takes any message of the feed or of a snapshot. */
+    void noteStatus(DirectBuffer message) {
+        int template = Messages.template(message);
+        if (template == InstrumentUpdateDecoder.TEMPLATE_ID || template == SnapshotStartDecoder.TEMPLATE_ID) {
+            open = Messages.read(new InstrumentUpdateDecoder(), message).status() == InstrumentStatus.Open;
+        }
+    }
 
-/** An auction lets a book cross, and it may be halted like that. */
-private String crossing() { return open && !bids.isEmpty() && !asks.isEmpty() && bids.firstKey() >= asks.firstKey() ? "a crossed book" : null; }
+    /** An auction lets a book cross, and it may be halted like that. */
+    private String crossing() {
+        return open && !bids.isEmpty() && !asks.isEmpty() && bids.firstKey() >= asks.firstKey()
+                ? "a crossed book"
+                : null;
+    }
 
     List<RestingOrder> orders(Side side) {
         List<RestingOrder> orders = new ArrayList<>();

@@ -71,7 +71,8 @@ final class Backlogs {
         for (Market market : markets) {
             long before = market.mid;
             nodes.jumpTo(market, before + direction * dice.between(1, 6));
-            nodes.jumpTo(market, dice.oneIn(2) ? before : market.mid); pileUpStops(holders.get(0), market, side, 5, TriggerSource.LastTrade);
+            nodes.jumpTo(market, dice.oneIn(2) ? before : market.mid);
+            pileUpStops(holders.get(0), market, side, 5, TriggerSource.LastTrade);
         }
         for (int count = 0; count < 60; count++) {
             traffic.run();
@@ -93,12 +94,22 @@ final class Backlogs {
         for (int count = operators.startAuction(List.of(market), 1_000) ? dice.oneOf(30, 2_000, 2_000, 12_000) : 0;
                 count > 0;
                 count--) {
-            int index = dice.between(0, 4); Side side = index == 4 ? dice.side() : index < 2 ? Side.Buy : Side.Sell; traders.place(bidders.get(index), market, side,
+            int index = dice.between(0, 4);
+            Side side = index == 4 ? dice.side() : index < 2 ? Side.Buy : Side.Sell;
+            traders.place(
+                    bidders.get(index),
+                    market,
+                    side,
                     TimeInForce.GoodTillCancel,
                     market.mid + dice.between(-9, 9),
                     dice.scaleUpTo(dice.oneOf(5, 5, 3_000)));
         }
-        if (dice.oneIn(2)) { traders.pause(1_000); tape.sendEmpty(RecordKind.TICK, 0); traders.massCancel(dice.pick(bidders), 0); } for (int count = 0; count < 80; count++) {
+        if (dice.oneIn(2)) {
+            traders.pause(1_000);
+            tape.sendEmpty(RecordKind.TICK, 0);
+            traders.massCancel(dice.pick(bidders), 0);
+        }
+        for (int count = 0; count < 80; count++) {
             traders.pause(dice.oneOf(0, 0, 100));
             meddle(dice.pick(bidders), market);
             switch (dice.between(0, 24)) {

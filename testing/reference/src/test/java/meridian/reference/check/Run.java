@@ -15,6 +15,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
+import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
 import meridian.reference.model.Exchange;
 import meridian.reference.record.EventKind;
@@ -65,7 +66,11 @@ final class Run {
     }
 
     Run(long seed) {
-        generator = new SequenceGenerator(seed, false, this::onRecord);
+        this(seed, Set.of());
+    }
+
+    Run(long seed, Set<Feature> features) {
+        generator = new SequenceGenerator(seed, false, features, this::onRecord);
     }
 
     Run upTo(int records) {
