@@ -137,6 +137,7 @@ final class ExtendedOrders {
                 ? tag(lastTag - dice.oneOf(0, 0, 0, 1, 5))
                 : new byte[ExtendedOrderEncoder.tagLength()];
         int sessionId = dice.spoilInt(byTag ? 0 : owner.sessionId());
+        short instrumentId = dice.spoilShort(dice.oneOf(0, 0, old.market().id, market.id));
         long ref = dice.spoil(byTag ? 0 : old.ref());
         if (dice.oneIn(2)) {
             tape.request(
@@ -144,6 +145,7 @@ final class ExtendedOrders {
                     tape.start(new CancelAccountOrderEncoder())
                             .orderRef(ref)
                             .sessionId(sessionId)
+                            .instrumentId(instrumentId)
                             .putTag(tag, 0));
         } else {
             replacing(old);
@@ -152,6 +154,7 @@ final class ExtendedOrders {
                     tape.extend(new ReplaceAccountOrderEncoder())
                             .orderRef(ref)
                             .sessionId(sessionId)
+                            .instrumentId(instrumentId)
                             .putTag(tag, 0));
         }
     }

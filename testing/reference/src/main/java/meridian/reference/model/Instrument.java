@@ -249,8 +249,10 @@ final class Instrument {
         }
     }
 
-    static void checkMultiple(long value, long unit, long most, RejectReason otherwise) {
-        requireAtMost(value, most, otherwise);
+    void checkMultiple(long value, long unit, long most, RejectReason otherwise) {
+        if (value > most) {
+            throw new Rejection(otherwise, venue.version >= 4 ? 1 : 0, most, value);
+        }
         require(value > 0 && value % unit == 0, otherwise, unit, value);
     }
 }

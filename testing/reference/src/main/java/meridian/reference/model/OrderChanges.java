@@ -81,7 +81,13 @@ final class OrderChanges {
     void replace(Session sender, ReplaceAccountOrderDecoder request) {
         trading.checkDeadline(sender, request.deadline());
         Order order = named(sender.account, Tags.text(request::tag), request.sessionId(), request.orderRef());
-        replace(sender, order, request.price(), request.quantity(), request.triggerPrice());
+        checkInstrument(order, request.instrumentId());
+        replace(
+                sender,
+                order,
+                request.price() == 0 ? order.price : request.price(),
+                request.quantity() == 0 ? order.filled + order.open : request.quantity(),
+                request.triggerPrice());
         answerForAnother(sender, order);
     }
 
@@ -113,7 +119,9 @@ final class OrderChanges {
     }
 
     private Order target(Session sender, CancelAccountOrderDecoder request) {
-        return cancellable(named(sender.account, Tags.text(request::tag), request.sessionId(), request.orderRef()));
+        Order order = named(sender.account, Tags.text(request::tag), request.sessionId(), request.orderRef());
+        checkInstrument(order, request.instrumentId());
+        return cancellable(order);
     }
 
     private void check(Session sender, MassCancelDecoder request) {
@@ -138,6 +146,10 @@ final class OrderChanges {
         require(order != null && order.open > 0 && order.tag.equals(tagText), RejectReason.UnknownOrder);
         venue.count(Case.ORDER_FOUND_BY_TAG);
         return order;
+    }
+
+    private static void checkInstrument(Order order, int namedId) {
+        require(namedId == 0 || namedId == order.instrument.id, RejectReason.UnknownOrder);
     }
 
     private static Order open(Session session, long orderRef) {

@@ -46,7 +46,6 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Encodes and numbers the outputs of section 2. Only an {@code outcome} carries its request's client order ID. */
 final class Outputs {
-    private static final boolean NAMES_LIMITS = false;
 
     private final Venue venue;
     private final OutputHandler handler;
@@ -95,8 +94,8 @@ final class Outputs {
                         .clientOrderId(session.requests)
                         .reason(rejection.reason)
                         .detail(rejection.detail)
-                        .allowed(NAMES_LIMITS ? rejection.allowed : 0)
-                        .actual(NAMES_LIMITS ? rejection.actual : 0));
+                        .allowed(rejection.allowed)
+                        .actual(rejection.actual));
         fix.rejected(session, rejection.reason);
     }
 
@@ -138,6 +137,9 @@ final class Outputs {
                         .side(order.side)
                         .price(order.price)
                         .quantity(order.open)
+                        .orderType(request.orderType())
+                        .timeInForce(request.timeInForce())
+                        .reduceOnly(request.reduceOnly())
                         .triggerKind(request.triggerKind())
                         .triggerSource(request.triggerSource())
                         .triggerPrice(request.triggerPrice())

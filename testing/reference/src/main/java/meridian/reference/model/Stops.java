@@ -77,7 +77,7 @@ final class Stops {
 
     private void checkValues(Order order, long price, long quantity, long trigger) {
         Instrument book = order.instrument;
-        Instrument.checkMultiple(trigger, book.tick, book.maxPrice, RejectReason.InvalidTriggerPrice);
+        book.checkMultiple(trigger, book.tick, book.maxPrice, RejectReason.InvalidTriggerPrice);
         long judged = order.atMarket ? trigger : price;
         book.checkTermsButTheBand(order, judged, judged, quantity);
         long extreme = order.queue.extreme();

@@ -16,7 +16,6 @@ import meridian.protocol.sbe.RejectReason;
 final class Tags {
     private static final long KEPT_NANOS = 300 * Numbers.SECOND;
     private static final int MAX_PER_TICK = 10_000;
-    private static final int MANY = 1_000;
 
     private final Venue venue;
     private final Map<Account, Map<String, Order>> byAccount = new HashMap<>();
@@ -64,9 +63,8 @@ final class Tags {
     }
 
     void checkRoom(Account account) {
-        long places = venue.memory.room() / 640;
         venue.check(
-                count < (of(account).size() < MANY ? places : places * 3 / 4),
+                of(account).size() < 3 * (venue.memory.room() / 640 - count),
                 RejectReason.VenueFull,
                 Case.NO_PLACE_FOR_TAG);
         venue.memory.checkExtra(this::countOneMore);
