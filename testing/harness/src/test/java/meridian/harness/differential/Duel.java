@@ -38,7 +38,7 @@ final class Duel {
     private static final int OPENING_RECORDS = 1_000;
     private static final int REJECT_ONE_IN = 2_000;
     /** Of outputs, so that restores come mostly where much is going on. */
-    private static final int RESTORE_ONE_IN = 30_000;
+    private static final int RESTORE_ONE_IN = Integer.getInteger("differential.restoreOneIn", 30_000);
 
     /** Prints every record and output from this number on. */
     private static final long TRACE_FROM = Long.getLong("differential.traceFrom", Long.MAX_VALUE);
@@ -175,7 +175,7 @@ final class Duel {
                     expected.channel, expected.key, expected.number, expected.message, 0, expected.message.capacity());
             note(expected.message);
         }
-        if (versionFour && chance.nextInt(RESTORE_ONE_IN) < Math.min(2_000, fromCore.size())) {
+        if (versionFour && chance.nextDouble() * RESTORE_ONE_IN < Math.min(2_000, fromCore.size())) {
             restore();
         }
     }

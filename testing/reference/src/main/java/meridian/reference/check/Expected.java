@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.FixOrderReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -76,8 +77,9 @@ final class Expected {
 
     void onReport(long sequence, int sessionId, DirectBuffer report) {
         int template = Messages.template(report);
-        boolean isReport =
-                template == ClearingFillDecoder.TEMPLATE_ID || template == ClearingBalanceChangedDecoder.TEMPLATE_ID;
+        boolean isReport = template == ClearingFillDecoder.TEMPLATE_ID
+                || template == ClearingBalanceChangedDecoder.TEMPLATE_ID
+                || template == FixOrderReportDecoder.TEMPLATE_ID;
         int digest = isReport ? reportStamp.digestOfReport(report) : Stamp.NO_REPORT;
         append(Stream.REPORTS, sessionId, Stamp.of(sequence, digest));
     }

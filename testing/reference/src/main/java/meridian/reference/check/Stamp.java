@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.concurrent.TimeUnit;
 import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
+import meridian.protocol.sbe.FixOrderReportDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import org.agrona.DirectBuffer;
@@ -91,9 +92,11 @@ final class Stamp {
 
     /** FIX 4.4 carries time in whole milliseconds, and {@code sinceLastReport} only as gap fills. */
     int digestOfReport(DirectBuffer report) {
-        int sinceLastReport = Messages.template(report) == ClearingFillEncoder.TEMPLATE_ID
-                ? ClearingFillEncoder.sinceLastReportEncodingOffset()
-                : ClearingBalanceChangedDecoder.sinceLastReportEncodingOffset();
+        int sinceLastReport = switch (Messages.template(report)) {
+            case ClearingFillEncoder.TEMPLATE_ID -> ClearingFillEncoder.sinceLastReportEncodingOffset();
+            case FixOrderReportDecoder.TEMPLATE_ID -> FixOrderReportDecoder.sinceLastReportEncodingOffset();
+            default -> ClearingBalanceChangedDecoder.sinceLastReportEncodingOffset();
+        };
         report.getBytes(0, bytes, 0, report.capacity());
         copy.putLong(Messages.TIME, TimeUnit.NANOSECONDS.toMillis(copy.getLong(Messages.TIME)));
         copy.putLong(MessageHeaderEncoder.ENCODED_LENGTH + sinceLastReport, 0);

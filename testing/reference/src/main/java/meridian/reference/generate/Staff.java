@@ -25,7 +25,10 @@ final class Staff {
     void delegate(Runnable traffic) {
         int clerk = FIRST_CLERK + dice.between(0, 2);
         operators.openClerk(clerk);
-        setRoles(dice.oneIn(20) ? dice.between(1, 8) : clerk);
+        setRoles(dice.between(1, 8));
+        if (!setRoles(clerk)) {
+            return;
+        }
         tape.operator = clerk;
         for (int count = 0; count < 150; count++) {
             traffic.run();
@@ -62,8 +65,8 @@ final class Staff {
                         .tier(anyTier()));
     }
 
-    private void setRoles(int sessionId) {
-        tape.request(
+    private boolean setRoles(int sessionId) {
+        return tape.request(
                 World.OPERATOR,
                 tape.start(new SetRolesEncoder())
                         .sessionId(sessionId)

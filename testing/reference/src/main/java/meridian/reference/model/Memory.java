@@ -33,7 +33,7 @@ final class Memory {
         long footprint() {
             return 650 * mostOrders
                     + 160 * mostHoldings
-                    + 256 * mostWaiting
+                    + 320 * mostWaiting
                     + 160 * mostTags
                     + 64 * (mostExpiring + highestProtectedId + highestTimedId)
                     + 96 * transfers

@@ -125,7 +125,7 @@ public final class ReadAhead {
         }
         for (int index = 0; index < changeCount; index++) {
             Order order = changes[index].order;
-            if (order != null) {
+            if (order != null && order.level != null) {
                 sum += look(order.ahead) + look(order.behind) + (order.level.last == order ? 1 : 0);
             }
         }
