@@ -1,9 +1,7 @@
 package meridian.platform.config;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +32,7 @@ public final class ClusterFile {
 
     /** @throws ConfigException if the file is missing or wrong */
     public static ClusterConfig read(Path file) {
-        TomlTable top = new TomlTable(file.toString(), parse(file, content(file)));
+        TomlTable top = TomlTable.read(file, "the cluster file");
         top.allowOnly(List.of("name", ClusterId.KEY, "operator_credential", "keys", "settings", "node"));
         String credential = top.text("operator_credential", "<hex>");
         if (!credential.matches("(\\p{XDigit}{2})*")) {
@@ -64,25 +62,7 @@ public final class ClusterFile {
 
     /** Lets another thread pay for the parser's first use. */
     public static void loadParser() {
-        parse(Path.of("example"), "name = \"example\"\n[[node]]\nid = 1\nroles = [\"relay\"]");
-    }
-
-    private static String content(Path file) {
-        try {
-            return TextFile.read(file);
-        } catch (IOException e) {
-            throw new ConfigException("the cluster file: " + e.getMessage());
-        }
-    }
-
-    private static JsonNode parse(Path file, String toml) {
-        try {
-            return new TomlMapper().readTree(toml);
-        } catch (JacksonException e) {
-            int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
-            throw new ConfigException(file + (line > 0 ? ", line " + line : "") + " is not valid TOML: "
-                    + e.getOriginalMessage() + TextFile.hintAt(toml, line));
-        }
+        TomlTable.parse(Path.of("example"), "name = \"example\"\n[[node]]\nid = 1\nroles = [\"relay\"]");
     }
 
     private static Map<Setting, Long> readSettings(TomlTable table) {

@@ -9,9 +9,13 @@ import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.RunClock;
+import meridian.harness.machines.Bundle;
+import meridian.harness.machines.MachineList;
+import meridian.harness.machines.Machines;
 import meridian.harness.report.HtmlReport;
 import meridian.harness.report.Report;
 import meridian.harness.report.Summary;
@@ -36,10 +40,16 @@ import org.slf4j.LoggerFactory;
 public final class Bench {
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
 
+    /** On machines of its own, the load gets all the threads that it wants. */
+    private static final int AMPLE_CORES = 1024;
+
     private final Workload workload;
     private final BenchOptions options;
     private final PrintStream out;
     private final Sizing sizing;
+
+    /** Null unless the run is on a list of machines. */
+    private final MachineList machines;
 
     public Bench(Workload workload, BenchOptions options, PrintStream out) {
         if (options.layout == Layout.COMPACT && workload.replicas() > 0) {
@@ -49,11 +59,45 @@ public final class Bench {
             throw new OperatorException(
                     "corrupt_state cannot be left to --faults: only a replica that the benchmark has corrupted may be fenced");
         }
+        if (options.machines != null) {
+            refuseOnMachines(workload, options);
+        }
         this.workload = workload;
         this.options = options;
         this.out = out;
-        sizing = new Sizing(
-                workload, options.cores == 0 ? Runtime.getRuntime().availableProcessors() : options.cores, options.tls);
+        machines = options.machines == null ? null : MachineList.read(options.machines);
+        int cores = machines == null ? Runtime.getRuntime().availableProcessors() : AMPLE_CORES;
+        sizing = new Sizing(workload, options.cores == 0 ? cores : options.cores, options.tls);
+    }
+
+    private static void refuseOnMachines(Workload workload, BenchOptions options) {
+        if (options.cluster != null || options.loadPort != 0 || options.gateways != 0 || options.basePort != 0) {
+            throw new OperatorException(
+                    "--machines takes the place of --cluster, --load-port, --gateways and --base-port");
+        }
+        if (options.layout == Layout.SPREAD
+                || workload.replicas() > 0
+                || Stream.of(Fault.Action.ROLL, Fault.Action.STALE_DISK, Fault.Action.DOWN_FROM_START)
+                        .anyMatch(workload::has)) {
+            throw new OperatorException(
+                    "--machines runs only the compact layout, and none of the faults roll, stale_disk and down_from_start");
+        }
+        if (!options.tls && options.pack == null && !"1".equals(System.getenv("MERIDIAN_INSECURE"))) {
+            throw new OperatorException("passwords would cross the network, so give --tls, or set MERIDIAN_INSECURE=1");
+        }
+    }
+
+    /** Writes the machines' bundle, and starts nothing. */
+    void pack() throws IOException {
+        if (machines == null || Files.exists(options.pack)) {
+            throw new OperatorException("--pack needs --machines, and a directory that does not exist yet");
+        }
+        Bundle bundle = bundle(options.pack.toAbsolutePath().normalize());
+        Files.writeString(bundle.directory().resolve("workload.toml"), WorkloadFile.format(workload));
+        out.printf(
+                "Copy %s to every machine. There, run './start HOST' in it, and keep its input open. Then run this in it on %s:%n"
+                        + "MERIDIAN_INSECURE=1 meridian bench workload.toml --cluster cluster.toml --cores %d --load-processes %d --load-port %d%n",
+                options.pack, machines.bench(), sizing.cores(), schedules(), machines.loadPort());
     }
 
     public Report run() throws Exception {
@@ -61,36 +105,38 @@ public final class Bench {
         LoggerFactory.getILoggerFactory(); // Or the threads that come to start it at once would make it complain.
         try (Workspace workspace = new Workspace(options.data, workload)) {
             progress("running " + workload.name() + "; the logs are in " + workspace.logs());
-            int schedules = options.loadProcesses == 0
-                    ? sizing.schedules()
-                    : Math.min(options.loadProcesses, workload.sessions());
-            int shares = options.loadProcesses == 0 && options.loadPort == 0 ? sizing.loadShares() : schedules;
+            int loadPort = machines == null ? options.loadPort : machines.loadPort();
+            int shares = options.loadProcesses == 0 && loadPort == 0 ? sizing.loadShares() : schedules();
             Path clusterFile = options.cluster;
             // First, since a new cluster is refused where there are logs already.
-            LocalCluster local = clusterFile == null ? makeCluster(workspace) : null;
+            LocalCluster local = clusterFile == null && machines == null ? makeCluster(workspace) : null;
             Files.writeString(
                     Files.createDirectories(workspace.logs()).resolve("workload.toml"), WorkloadFile.format(workload));
             Testbed testbed;
             if (local != null) {
                 start(local);
                 clusterFile = local.clusterFile();
-                testbed = new Testbed(local.cluster(), local);
+                testbed = new Testbed(local);
+            } else if (machines != null) {
+                Bundle bundle = bundle(workspace.directory().resolve("bundle"));
+                clusterFile = bundle.clusterFile();
+                testbed = start(bundle, workspace);
             } else {
                 testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
             }
             RunClock.setByWallClock(); // Again, since a cluster takes long to start.
             progress("the console is at " + Console.address(testbed.cluster().config()));
-            if (options.loadPort != 0) {
+            if (loadPort != 0) {
                 progress("waiting for " + (shares + sizing.subscriberShares() + sizing.audienceShares())
                         + " load processes");
             }
             LoadGenerator load = workspace.hosts(new LoadGenerator(
-                    schedules,
+                    schedules(),
                     shares,
                     sizing.subscriberShares(),
                     sizing.audienceShares(),
                     sizing.sharesPerLoadProcess(shares),
-                    options.loadPort,
+                    loadPort,
                     sizing.compilerFlags(),
                     sizing.needsWarmUp(),
                     workspace.evidence(),
@@ -110,8 +156,46 @@ public final class Bench {
         }
     }
 
+    /** On a list of machines, each of the load's gets as many. */
+    private int schedules() {
+        if (options.loadProcesses != 0) {
+            return Math.min(options.loadProcesses, workload.sessions());
+        }
+        if (machines == null) {
+            return sizing.schedules();
+        }
+        int count = machines.load().size();
+        return Math.min(count * ((sizing.loadShares() + count - 1) / count), workload.sessions());
+    }
+
+    private Bundle bundle(Path directory) throws IOException {
+        Bundle bundle = new Bundle(directory, machines);
+        bundle.write(
+                clusterIn(directory).basePort(machines.port()).build(),
+                node -> sizing.launch(node).jvmFlags(),
+                sizing.compilerFlags(),
+                schedules() + sizing.subscriberShares() + sizing.audienceShares(),
+                sizing.needsWarmUp());
+        return bundle;
+    }
+
+    private Testbed start(Bundle bundle, Workspace workspace) throws IOException, InterruptedException {
+        Cluster cluster = new Cluster(ClusterFile.read(bundle.clusterFile()));
+        List<NodeConfig> nodes = cluster.config().nodes();
+        progress("starting " + nodes.size() + " nodes and the load on "
+                + machines.hosts().size() + " machines");
+        Machines running = workspace.hosts(new Machines());
+        running.start(bundle, workspace.logs());
+        cluster.awaitReady(nodes, START_PATIENCE, running::requireConnected);
+        return new Testbed(cluster, running);
+    }
+
     private LocalCluster makeCluster(Workspace workspace) {
-        ClusterLayout cluster = sizing.cluster(layout(), workspace.directory()).basePort(options.basePort);
+        return workspace.hosts(LocalCluster.create(clusterIn(workspace.directory()), sizing::launch));
+    }
+
+    private ClusterLayout clusterIn(Path directory) {
+        ClusterLayout cluster = sizing.cluster(layout(), directory).basePort(options.basePort);
         if (options.gateways != 0) {
             cluster.nodes(NodeRole.ORDERS, options.gateways);
         }
@@ -119,7 +203,7 @@ public final class Bench {
         if (options.tls) {
             cluster.withKeys();
         }
-        return workspace.hosts(LocalCluster.create(cluster, sizing::launch));
+        return cluster;
     }
 
     private void start(LocalCluster local) {

@@ -48,6 +48,10 @@ public final class BenchCommand implements Subcommand {
         if (threads != null) {
             throw new OperatorException("--threads needs --core-only");
         }
+        if (options.pack != null) {
+            new Bench(read(), options, System.out).pack();
+            return 0;
+        }
         return new Bench(read(), options, System.out).run().passed() ? 0 : 1;
     }
 

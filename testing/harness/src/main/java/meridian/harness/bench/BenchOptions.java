@@ -62,6 +62,19 @@ public final class BenchOptions {
     Path cluster;
 
     @Option(
+            names = "--machines",
+            paramLabel = "FILE",
+            description = "Run the venue and the load on these machines, by ssh. See docs/harness.md.")
+    Path machines;
+
+    @Option(
+            names = "--pack",
+            paramLabel = "DIR",
+            description =
+                    "With --machines, where there is no ssh: only write what they need here, and say how to run it.")
+    Path pack;
+
+    @Option(
             names = "--outages",
             paramLabel = "FILE",
             description =

@@ -7,7 +7,6 @@ import meridian.harness.workload.Fault.Action;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.NodeStatus;
-import meridian.operator.local.LocalProcess;
 import meridian.platform.NodeConfig;
 import meridian.platform.admin.AdminClient;
 
@@ -17,7 +16,6 @@ final class Injuries {
     /** A front end starts from wherever its replicas are. */
     static final long NOTHING_TO_CATCH_UP = Long.MAX_VALUE;
 
-    private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
     private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
     private final Testbed testbed;
@@ -41,7 +39,7 @@ final class Injuries {
             case ISOLATE -> isolate(node, true);
             case WIPE -> {
                 kill(node);
-                testbed.processes().wipe(node.name());
+                testbed.nodeProcesses().wipe(node);
                 return 0;
             }
             case STALE_DISK -> {
@@ -55,25 +53,19 @@ final class Injuries {
 
     void undo(Action action, NodeConfig node) {
         switch (action) {
-            case PAUSE -> running(node).resume();
+            case PAUSE -> testbed.nodeProcesses().resume(node);
             case ISOLATE -> isolate(node, false);
-            default -> testbed.processes().start(node.name());
+            default -> testbed.nodeProcesses().start(node);
         }
     }
 
     private void kill(NodeConfig node) {
         testbed.doom(node);
-        running(node).kill();
+        testbed.nodeProcesses().kill(node);
     }
 
-    /**
-     * A signal takes effect only once the process is next given a core, so that is waited for. Waiting for a missed
-     * answer instead would prove nothing: sooner or later a busy process misses one.
-     */
     private void pause(NodeConfig node) {
-        LocalProcess process = running(node);
-        process.pause();
-        Await.until(node.name() + " to stop", STOP_PATIENCE, () -> Await.unless(!process.isKnownToRun(), "it runs"));
+        testbed.nodeProcesses().pause(node);
         if (new AdminClient(testbed.cluster().config().keys())
                 .status(node, SILENCE)
                 .isPresent()) {
@@ -90,13 +82,5 @@ final class Injuries {
         if (testbed.cluster().status(node).json().path("isolated").asBoolean(!on) != on) {
             throw new OperatorException(node.name() + " does not say that it is " + (on ? "isolated" : "connected"));
         }
-    }
-
-    private LocalProcess running(NodeConfig node) {
-        LocalProcess process = testbed.processes().process(node.name());
-        if (!process.isAlive()) {
-            throw new OperatorException(node.name() + " is not running");
-        }
-        return process;
     }
 }

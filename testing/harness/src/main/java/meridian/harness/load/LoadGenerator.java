@@ -3,11 +3,14 @@ package meridian.harness.load;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -94,10 +97,15 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     static ProcessBuilder process(List<String> moreFlags, Class<?> mainClass, List<String> arguments) {
-        List<String> flags = new ArrayList<>(JVM_FLAGS);
+        List<String> flags = jvmFlags(moreFlags);
         flags.add(RunClock.jvmFlag());
-        flags.addAll(moreFlags);
         return Jvm.process(Distribution.current(), flags, mainClass, arguments);
+    }
+
+    public static List<String> jvmFlags(List<String> more) {
+        List<String> flags = new ArrayList<>(JVM_FLAGS);
+        flags.addAll(more);
+        return flags;
     }
 
     private void addJobs(Assignment.Part part, int shares) {
@@ -118,8 +126,8 @@ public final class LoadGenerator implements AutoCloseable {
         String certificate = cluster.keys().isEmpty()
                 ? null
                 : Files.readString(cluster.keys().get().nodeAuthority().certificate());
+        admit();
         for (int number = 0; number < jobs.size(); number++) {
-            links.add(new ControlLink(door.accept()));
             Job job = jobs.get(number);
             String recording = remotePort == 0 ? recording(number).toString() : null;
             links.get(number)
@@ -127,6 +135,19 @@ public final class LoadGenerator implements AutoCloseable {
                             workload, passwords, services, job.part(), job.share(), schedules, recording, certificate));
         }
         door.close();
+    }
+
+    /** Every machine's first connection comes before any second, so that each part of the load is spread over the machines. */
+    private void admit() throws IOException {
+        Map<InetAddress, Integer> arrivals = new HashMap<>();
+        Map<ControlLink, Integer> turns = new HashMap<>();
+        while (links.size() < jobs.size()) {
+            Socket socket = door.accept();
+            ControlLink link = new ControlLink(socket);
+            links.add(link);
+            turns.put(link, arrivals.merge(socket.getInetAddress(), 1, Integer::sum));
+        }
+        links.sort(Comparator.comparing(turns::get));
     }
 
     public List<ProcessHandle> processes() {

@@ -1,6 +1,7 @@
 package meridian.harness.load;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,12 @@ public final class LoadProcess implements Subcommand {
     @Option(names = "--warm-up", description = "First rehearse for a few seconds on a scratch venue. For high rates.")
     private boolean warmUp;
 
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "Wait this long for the benchmark to listen. Default: 0.")
+    private int waitSeconds;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new LoadProcess()).execute(arguments));
     }
@@ -75,8 +82,21 @@ public final class LoadProcess implements Subcommand {
         System.gc(); // Or the scratch venue would be collected in the middle of the run.
     }
 
-    private Void takeShare() throws IOException {
-        try (ControlLink control = new ControlLink(new Socket(host, port))) {
+    private Socket connect() throws IOException, InterruptedException {
+        for (int waited = 0; ; waited++) {
+            try {
+                return new Socket(host, port);
+            } catch (ConnectException notListening) {
+                if (waited >= waitSeconds) {
+                    throw notListening;
+                }
+                Thread.sleep(1_000);
+            }
+        }
+    }
+
+    private Void takeShare() throws IOException, InterruptedException {
+        try (ControlLink control = new ControlLink(connect())) {
             Assignment assignment = control.receive(Assignment.class, Duration.ZERO);
             boolean remote = assignment.recording() == null;
             Path recording = remote ? Files.createTempFile("meridian-", ".recording") : Path.of(assignment.recording());

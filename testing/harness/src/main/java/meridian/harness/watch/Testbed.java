@@ -22,14 +22,22 @@ public final class Testbed {
 
     private final Cluster cluster;
     private final LocalCluster local;
+    private final NodeProcesses remote;
     private final Set<NodeConfig> disabled = ConcurrentHashMap.newKeySet();
     private final Set<Long> doomedPids = ConcurrentHashMap.newKeySet();
     private final Findings findings = new Findings();
 
-    /** @param local null for a cluster on other machines */
-    public Testbed(Cluster cluster, LocalCluster local) {
-        this.cluster = cluster;
+    public Testbed(LocalCluster local) {
         this.local = local;
+        cluster = local.cluster();
+        remote = null;
+    }
+
+    /** For a cluster on other machines. {@code remote} is null if the benchmark did not start it. */
+    public Testbed(Cluster cluster, NodeProcesses remote) {
+        this.cluster = cluster;
+        this.remote = remote;
+        local = null;
     }
 
     public Cluster cluster() {
@@ -42,9 +50,13 @@ public final class Testbed {
 
     public LocalCluster processes() {
         if (local == null) {
-            throw new OperatorException("the benchmark cannot reach the processes of a cluster that it did not start");
+            throw new OperatorException("that needs a cluster which the benchmark has started on its own machine");
         }
         return local;
+    }
+
+    public NodeProcesses nodeProcesses() {
+        return remote != null ? remote : new LocalProcesses(processes());
     }
 
     public Optional<ProcessHandle> process(NodeConfig node) {

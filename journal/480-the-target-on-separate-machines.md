@@ -1,0 +1,6 @@
+# 480: The target on separate machines
+
+## The question, written before the runs
+
+On 32 processors that also make the load, a crash of 600,000 a second cannot fit, whatever the core does ([360](360-the-whole-venue.md#the-roofline)). Every deciding thread there also waits for a processor and shares its cache.
+So one machine cannot say what the design carries. With a machine for each node, at what rate of crash traffic does the venue saturate, which thread gives way first, and which are next? Does it keep that rate when the leader's zone is cut off?

@@ -1,0 +1,2 @@
+/** Puts a benchmark's venue and load on a list of machines. */
+package meridian.harness.machines;
