@@ -38,6 +38,7 @@ import meridian.protocol.sbe.SetRetentionEncoder;
 import meridian.protocol.sbe.SetSenderCompIdEncoder;
 import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
+import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -315,6 +316,14 @@ public abstract class OperatorRequests {
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .blocked(flag(blocked)));
+    }
+
+    /** Reopens these books through an auction, or with none named, all that are halted or take only cancels. */
+    public CompletableFuture<Response.Done> startAuction(Duration length, int... instrumentIds) {
+        return call(buffer -> new StartAuctionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .millis(length.toMillis())
+                .putBooks(bookSet(instrumentIds), 0, StartAuctionEncoder.booksLength()));
     }
 
     /** Switches the rules of these books, or with none named, of the whole venue. */

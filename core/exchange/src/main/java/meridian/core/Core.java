@@ -149,6 +149,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         state.nodes.onTimePassed(gapNanos);
         state.storage.onTimePassed(gapNanos);
         state.riskWatch.onTimePassed(gapNanos);
+        state.auctions.onTimePassed(gapNanos);
         recentStarts().onTimePassed(gapNanos, timeNanos);
     }
 

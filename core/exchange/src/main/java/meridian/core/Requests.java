@@ -62,6 +62,7 @@ import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
+import meridian.protocol.sbe.StartAuctionDecoder;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.WithdrawDecoder;
 
@@ -338,6 +339,11 @@ final class Requests {
                 SetInstrumentStatusDecoder.BLOCK_LENGTH,
                 new SetInstrumentStatusDecoder()::wrap,
                 markets::onSetStatus);
+        operator(
+                StartAuctionDecoder.TEMPLATE_ID,
+                StartAuctionDecoder.BLOCK_LENGTH,
+                new StartAuctionDecoder()::wrap,
+                markets.auctions::onStartAuction);
     }
 
     private void routeFirms(ClearingFirms firms) {

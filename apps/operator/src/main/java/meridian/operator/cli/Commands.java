@@ -36,6 +36,7 @@ import meridian.operator.cli.trading.OrdersCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
 import meridian.operator.cli.venue.ApiKeyCommand;
+import meridian.operator.cli.venue.AuctionCommand;
 import meridian.operator.cli.venue.ClearingCommands;
 import meridian.operator.cli.venue.ClusterVersionCommand;
 import meridian.operator.cli.venue.DisableSessionCommand;
@@ -88,6 +89,7 @@ public final class Commands {
                             MarketCommands.Halt.class,
                             MarketCommands.CancelOnly.class,
                             MarketCommands.Resume.class,
+                            AuctionCommand.class,
                             MarketCommands.Delist.class,
                             SetCapacityCommand.class,
                             SetRetentionCommand.class,

@@ -28,6 +28,7 @@ import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.InstrumentStatus;
 
 /**
  * A running cluster as its clients see it, through one session.
@@ -132,7 +133,9 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
                         (instrument, message, offset, length) -> book.apply(message, offset, length))) {
             client.subscribe(instrumentId, BookView.Levels, 0);
             long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-            while (!book.complete()) {
+            while (!book.complete()
+                    || (book.status() == InstrumentStatus.Auction
+                            && book.auction().isEmpty())) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     throw new OperatorException("no market data replica sent the book; see 'meridian status'");
                 }

@@ -4,8 +4,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.AuctionUpdateDecoder;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookOrderReducedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
@@ -29,6 +31,13 @@ public final class LocalBook {
 
     public record RestingOrder(long orderId, long price, long quantity) {}
 
+    /**
+     * What would trade if the auction ended now. The price is 0 if nothing would.
+     *
+     * @param imbalance how much more is bid than offered at that price
+     */
+    public record Auction(long price, long volume, long imbalance, long endsAtNanos) {}
+
     private static final class Queue {
         final Map<Long, Long> quantityByOrder = new LinkedHashMap<>();
         long quantity;
@@ -51,6 +60,7 @@ public final class LocalBook {
     private InstrumentStatus status;
     private long indexPrice;
     private long markPrice;
+    private Auction auction;
 
     public void apply(DirectBuffer message, int offset, int length) {
         int templateId = header.wrap(message, offset).templateId();
@@ -86,6 +96,11 @@ public final class LocalBook {
 
     public InstrumentStatus status() {
         return status;
+    }
+
+    /** Is empty outside an auction, in the conflated view, and after a snapshot until the next update, which comes about twice a second. */
+    public Optional<Auction> auction() {
+        return Optional.ofNullable(auction);
     }
 
     public long indexPrice() {
@@ -138,6 +153,10 @@ public final class LocalBook {
         complete = true;
         switch (templateId) {
             case InstrumentUpdateDecoder.TEMPLATE_ID -> takeState();
+            case AuctionUpdateDecoder.TEMPLATE_ID -> {
+                var update = new AuctionUpdateDecoder().wrapAndApplyHeader(message, offset, header);
+                auction = new Auction(update.price(), update.volume(), update.imbalance(), update.endsAt());
+            }
             case BookOrderAddedDecoder.TEMPLATE_ID -> changeOrder(change.quantity());
             case BookOrderReducedDecoder.TEMPLATE_ID, BookTradeDecoder.TEMPLATE_ID -> changeOrder(-change.quantity());
             case LevelUpdateDecoder.TEMPLATE_ID -> {
@@ -150,6 +169,7 @@ public final class LocalBook {
     }
 
     private void takeState() {
+        auction = status == state.status() && complete ? auction : null;
         status = state.status();
         indexPrice = state.indexPrice();
         markPrice = state.markPrice();

@@ -34,6 +34,8 @@ public final class Markets {
     /** What all open interest could be worth at the highest prices. Losses and funding may come to several times that. */
     private static final BigInteger BUDGET = BigInteger.valueOf(500_000_000_000_000_000L);
 
+    public final AuctionStarts auctions;
+
     private final State state;
     private final Venue venue;
     private final Assets assets;
@@ -43,6 +45,7 @@ public final class Markets {
     private final Feed feed;
 
     public Markets(State state, Feed feed) {
+        this.auctions = new AuctionStarts(state, feed);
         this.state = state;
         this.venue = state.venue;
         this.assets = state.assets;
@@ -74,7 +77,10 @@ public final class Markets {
     }
 
     public RejectReason onListInstrument(ListInstrumentDecoder listing) {
-        RejectReason refusal = checkNames(listing);
+        RejectReason refusal = listing.auctionMillis() == 0 ? null : auctions.checkLength(listing.auctionMillis());
+        if (refusal == null) {
+            refusal = checkNames(listing);
+        }
         if (refusal != null) {
             return refusal;
         }
@@ -95,6 +101,9 @@ public final class Markets {
         Instrument listed = instruments.list(listing, limits.multiplier(), limits.divisor(), limits.baseAtoms(), venue);
         feeds.applyTo(listed.id(), state.feedPrices);
         distrusted.onChange(listed);
+        if (listing.auctionMillis() != 0) {
+            state.auctions.begin(listed, listing.auctionMillis());
+        }
         feed.updated(listed);
         return null;
     }
@@ -104,18 +113,20 @@ public final class Markets {
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
         }
-        if (!Input.isValid(request.status(), InstrumentStatus.SBE_UNKNOWN)) {
+        if (!Input.isValid(request.status(), InstrumentStatus.Auction)) { // The two of an auction come last.
             return RejectReason.InvalidField;
         }
         if (instrument.status() == InstrumentStatus.Delisted) {
             return RejectReason.InstrumentNotOpen;
+        }
+        if (request.status() == InstrumentStatus.Open && instrument.isCrossed()) {
+            return RejectReason.BookCrossed;
         }
         boolean settlesPositions = request.status() == InstrumentStatus.Delisted && instrument.openInterest() > 0;
         if (settlesPositions && !instrument.trustsIndex(venue.nowNanos())) {
             return RejectReason.StaleIndex;
         }
         instrument.setStatus(request.status());
-        state.stopQueues.lookAt(instrument);
         distrusted.onChange(instrument);
         feed.updated(instrument);
         return null;

@@ -51,7 +51,7 @@ public final class RuleSwitch {
         if (request.rules() < 1) {
             return RejectReason.InvalidField;
         }
-        if (!Arrays.stream(namedBooks(request)).allMatch(instruments::exists)) {
+        if (!Arrays.stream(BookSets.named(request::books)).allMatch(instruments::exists)) {
             return RejectReason.UnknownInstrument;
         }
         if (nodes.witnesses().length == 0 || lackingNode(request) != 0) {
@@ -72,7 +72,7 @@ public final class RuleSwitch {
     /** Throws before anything has changed if this binary lacks the version. */
     public Runnable plan(ActivateDecoder request) {
         Rules rules = RuleVersions.get(request.rules());
-        int[] books = namedBooks(request);
+        int[] books = BookSets.named(request::books);
         return () -> switchTo(rules, books);
     }
 
@@ -101,11 +101,5 @@ public final class RuleSwitch {
             instrument.setRules(rules);
             feed.updated(instrument);
         }
-    }
-
-    private static int[] namedBooks(ActivateDecoder request) {
-        return IntStream.range(0, ActivateDecoder.booksLength() * Byte.SIZE)
-                .filter(book -> (request.books(book / Byte.SIZE) >> book % Byte.SIZE & 1) != 0)
-                .toArray();
     }
 }

@@ -9,12 +9,14 @@ import meridian.protocol.sbe.Side;
 /** Resting orders in price-time priority. An order is returned as its row, for the caller's cursor to check. */
 public final class Books {
     private final Orders orders;
+    private final Auctions auctions;
     private final Levels levels;
     /** Walking a book leaves this alone, since a snapshot may do that on another thread while views are answered. */
     private final Level level;
 
     Books(State state) {
         this.orders = state.orders;
+        this.auctions = state.auctions;
         this.levels = state.levels;
         this.level = new Level(levels);
     }
@@ -95,6 +97,9 @@ public final class Books {
     }
 
     private void dequeue(BookSide side, Order order) {
+        if (side.instrument.isInAuction()) {
+            auctions.onLeaving(side, order);
+        }
         int ahead = order.ahead();
         int behind = order.behind();
 

@@ -14,10 +14,14 @@ public final class Execution {
 
     /** @param maker the side in whose favour the notional is rounded */
     public void begin(BookSide maker, long price, long quantity) {
+        begin(price, quantity, maker.signed(maker.instrument.down(price, maker.signed(quantity))));
+    }
+
+    public void begin(long price, long quantity, long notional) {
         this.id = venue.nextExecutionId();
         this.price = price;
         this.quantity = quantity;
-        this.notional = maker.signed(maker.instrument.down(price, maker.signed(quantity)));
+        this.notional = notional;
     }
 
     public long id() {

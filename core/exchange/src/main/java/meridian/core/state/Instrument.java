@@ -296,10 +296,27 @@ public final class Instrument extends Cursor {
         return open != 0;
     }
 
+    public boolean takesOrders() {
+        return isOpen() || status() == InstrumentStatus.Auction;
+    }
+
+    public boolean takesCancels() {
+        return isOpen() || (status() != InstrumentStatus.Halted && status() != InstrumentStatus.Uncrossing);
+    }
+
+    public boolean isInAuction() {
+        return !isOpen() && (status() == InstrumentStatus.Auction || status() == InstrumentStatus.Uncrossing);
+    }
+
+    /** Only an auction can leave the best bid at or above the best ask. */
+    public boolean isCrossed() {
+        return bids.crosses(bids.bestPrice());
+    }
+
     public void setStatus(InstrumentStatus status) {
         set(STATUS, status.value());
-        table.onNewStatus(this);
         refresh();
+        table.onNewStatus(this);
     }
 
     public Rules rules() {

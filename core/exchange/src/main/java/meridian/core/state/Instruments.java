@@ -3,6 +3,7 @@ package meridian.core.state;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
@@ -72,6 +73,7 @@ public final class Instruments extends DenseTable {
     private final BitSet[] byStatus =
             Stream.generate(BitSet::new).limit(InstrumentStatus.values().length).toArray(BitSet[]::new);
     private final BookSide[] sides = new BookSide[2 * byId.length];
+    private Consumer<Instrument> statusFollower;
 
     Instruments(Store store, Assets assets, Pricing pricing) {
         super(store, LAYOUT);
@@ -91,7 +93,17 @@ public final class Instruments extends DenseTable {
         return Math.max(0, byStatus[status.ordinal()].nextSetBit(fromId));
     }
 
+    /** Sets who hears of each change of a listed instrument's status. */
+    void followStatuses(Consumer<Instrument> follower) {
+        statusFollower = follower;
+    }
+
     void onNewStatus(Instrument instrument) {
+        fileByStatus(instrument);
+        statusFollower.accept(instrument);
+    }
+
+    private void fileByStatus(Instrument instrument) {
         for (int status = 0; status < byStatus.length; status++) {
             byStatus[status].set(instrument.id(), status == instrument.status().ordinal());
         }
@@ -174,7 +186,7 @@ public final class Instruments extends DenseTable {
     @Override
     protected void derive(int id) {
         byId[id] = new Instrument(this, id);
-        onNewStatus(byId[id]);
+        fileByStatus(byId[id]);
         sides[2 * id] = byId[id].side(Side.Buy);
         sides[2 * id + 1] = byId[id].side(Side.Sell);
     }

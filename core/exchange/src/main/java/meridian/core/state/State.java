@@ -46,6 +46,7 @@ public final class State {
     public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
     public final Orders orders = store.add(new Orders(this));
     public final Tags tags = store.add(new Tags(this));
+    public final Auctions auctions = store.add(new Auctions(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
     public final RollCallQueue rollCallQueue = store.add(new RollCallQueue(store));
     public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));
@@ -67,6 +68,10 @@ public final class State {
 
     public State(ClusterVersions known) {
         version = store.add(new Version(store, known, passing));
+        instruments.followStatuses(book -> {
+            auctions.onNewStatus(book);
+            stopQueues.lookAt(book);
+        });
         passing.add(instruments, Instruments.LAST_TRADE);
         rejectedRecords = store.add(new RejectedRecords(store));
     }

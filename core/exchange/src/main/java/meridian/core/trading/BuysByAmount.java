@@ -57,7 +57,7 @@ final class BuysByAmount {
     RejectReason open(Ticket ticket, long clientOrderId, Instrument instrument, ExtendedOrderDecoder request) {
         BookSide bids = instrument.side(Side.Buy);
         ticket.prepare(bids);
-        RejectReason refusal = check(ticket, request.quoteAmount());
+        RejectReason refusal = instrument.isOpen() ? check(ticket, request.quoteAmount()) : RejectReason.NotInAuction;
         if (refusal != null) {
             return refusal;
         }

@@ -19,7 +19,6 @@ import meridian.core.wire.CancelRequest;
 import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
-import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 
 /** Ends orders. */
@@ -53,7 +52,7 @@ public final class Cancels {
 
     /** For an order that has been picked up. */
     RejectReason onRequest(Ticket ticket, long clientOrderId) {
-        if (!ticket.instrument().isOpen() && ticket.instrument().status() == InstrumentStatus.Halted) {
+        if (!ticket.instrument().takesCancels()) {
             return RejectReason.InstrumentNotOpen;
         }
         cancel(ticket, clientOrderId, CancelReason.Requested);
@@ -93,6 +92,15 @@ public final class Cancels {
     void reduceOnly(Account account, BookSide side, CancelReason reason) {
         openOrders.selectReduceOnly(account, side.instrument.id(), selection.of(EVERY_ORDER));
         cancelSelection(reason);
+    }
+
+    /** Cancels a resting order that may no longer execute, and returns whether it did. */
+    boolean ifVoid(BookSide side, Order order) {
+        boolean lapsed = Risk.hasLapsed(side, order);
+        if (lapsed) {
+            cancel(order.row(), CancelReason.MarkMoved);
+        }
+        return lapsed;
     }
 
     /** Cancels the other of a pair, and returns whether there was one. */

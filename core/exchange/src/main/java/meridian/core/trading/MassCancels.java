@@ -13,7 +13,6 @@ import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.RejectReason;
 
@@ -58,7 +57,7 @@ public final class MassCancels {
             if (instrument == null) {
                 return RejectReason.UnknownInstrument;
             }
-            if (instrument.status() == InstrumentStatus.Halted) {
+            if (!instrument.takesCancels()) {
                 return RejectReason.InstrumentNotOpen;
             }
         }

@@ -74,7 +74,8 @@ final class Matching {
     void match(Ticket incoming) {
         cancels.trim(incoming);
         CancelReason stopped = null;
-        if (incoming.side().crosses(incoming.order.price())) {
+        if (incoming.side().crosses(incoming.order.price())
+                && incoming.instrument().isOpen()) {
             stopped = sweep(incoming, null);
             charge(incoming, meetings);
         }

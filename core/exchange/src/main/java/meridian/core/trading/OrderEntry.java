@@ -86,6 +86,9 @@ public final class OrderEntry {
         boolean reduceOnly = request.reduceOnly() == Flag.Yes;
         TimeInForce timeInForce = request.timeInForce();
         boolean mayRest = Matching.mayRest(timeInForce);
+        if (!instrument.isOpen() && !mayRest) {
+            return RejectReason.NotInAuction;
+        }
         RejectReason refusal = checkOrder(ticket, price, request, reduceOnly, mayRest);
         if (refusal != null) {
             return refusal;
@@ -210,7 +213,7 @@ public final class OrderEntry {
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
         }
-        if (!instrument.isOpen()) {
+        if (!instrument.takesOrders()) {
             return RejectReason.InstrumentNotOpen;
         }
         boolean valid = Input.isValid(request.side(), Side.SBE_UNKNOWN)
@@ -301,7 +304,7 @@ public final class OrderEntry {
 
     private RejectReason checkReplacement(BookSide side, Order order, long price, long total) {
         Instrument instrument = side.instrument;
-        if (!instrument.isOpen()) {
+        if (!instrument.takesOrders()) {
             return RejectReason.InstrumentNotOpen;
         }
         RejectReason refusal = checkTerms(side, price, price, total, order.isReduceOnly(), true);

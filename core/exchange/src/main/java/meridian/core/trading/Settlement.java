@@ -52,6 +52,12 @@ final class Settlement {
         return execution.notional();
     }
 
+    /** The same for an auction, which rounds in a way of its own. */
+    void begin(Instrument book, long price, long quantity, long notional) {
+        execution.begin(price, quantity, notional);
+        responses.executed(book, execution);
+    }
+
     void settle(Ticket ticket, Liquidity liquidity, int feeBps) {
         fill(ticket, liquidity, feeBps);
         Instrument instrument = ticket.instrument();

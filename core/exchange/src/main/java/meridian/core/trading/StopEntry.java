@@ -84,7 +84,7 @@ final class StopEntry {
     /** @param newTrigger 0 keeps the present one */
     RejectReason replace(Ticket ticket, long clientOrderId, long price, long quantity, long newTrigger) {
         Order order = ticket.order;
-        if (!ticket.instrument().isOpen()) {
+        if (!ticket.instrument().takesOrders()) {
             return RejectReason.InstrumentNotOpen;
         }
         if (!order.isWaiting() || queues.hasTriggered(stops.queue(order), stops.trigger(order))) {

@@ -14,6 +14,7 @@ public record Trading(
         MassCancels massCancels,
         IndexPrices indexPrices,
         Liquidations liquidations,
+        AuctionClock auctionClock,
         FollowUps followUps,
         Delisting delisting,
         AccountUpdates accountUpdates,
@@ -29,6 +30,7 @@ public record Trading(
         Matching matching = new Matching(state, settlement, cancels, output.feed());
         Deleveraging deleveraging = new Deleveraging(state, margin, settlement, cancels, output.feed());
         OrderEntry entry = new OrderEntry(state, risk, matching, cancels, output.responses());
+        AuctionCounts counts = new AuctionCounts(state, cancels, output.feed());
         return new Trading(
                 entry,
                 new ExtendedEntry(state, entry, risk, matching, output.responses()),
@@ -38,8 +40,11 @@ public record Trading(
                 massCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
                 new Liquidations(state, margin, cancels, massCancels, matching, deleveraging, shortfalls, updates),
+                new AuctionClock(state, counts, output.feed()),
                 new FollowUps(
                         state,
+                        counts,
+                        new Uncrossing(state, counts, risk, settlement, matching, cancels, output),
                         new StopReleases(state, entry, risk, matching, cancels, output.responses()),
                         new StrandedStops(state, cancels)),
                 new Delisting(state, cancels, settlement),
@@ -51,6 +56,7 @@ public record Trading(
     public void onTick() {
         tags.onTick();
         massCancels.onTick();
+        auctionClock.onTick();
         followUps.round();
         delisting.onTick();
         liquidations.onTick();

@@ -2,10 +2,12 @@ package meridian.core.wire;
 
 import static meridian.core.wire.Transcript.head;
 
+import meridian.core.state.Auction;
 import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Sides;
+import meridian.protocol.sbe.AuctionUpdateEncoder;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
 import meridian.protocol.sbe.BookOrderReducedEncoder;
 import meridian.protocol.sbe.BookTradeEncoder;
@@ -18,9 +20,12 @@ public final class Feed {
 
     private final Transcript transcript;
     private final Outlet<InstrumentUpdateEncoder> updated;
+    private final Outlet<AuctionUpdateEncoder> auctionUpdated;
 
     Feed(Outlets outlets) {
         transcript = outlets.transcript();
+        auctionUpdated =
+                outlets.open(new AuctionUpdateEncoder()::wrapAndApplyHeader, AuctionUpdateEncoder.BLOCK_LENGTH);
         updated = outlets.open(new InstrumentUpdateEncoder()::wrapAndApplyHeader, InstrumentUpdateEncoder.BLOCK_LENGTH);
     }
 
@@ -35,6 +40,19 @@ public final class Feed {
                 .markPrice(instrument.markPrice())
                 .fundingIndex(instrument.fundingIndex());
         updated.send(instrument.id(), number);
+    }
+
+    public void auctionUpdated(Instrument book, Auction auction, long volume, long imbalance) {
+        long number = book.nextFeedNumber();
+        auctionUpdated
+                .encoder
+                .instrumentId((short) book.id())
+                .number(number)
+                .price(auction.price())
+                .volume(volume)
+                .imbalance(imbalance)
+                .endsAt(auction.endNanos());
+        auctionUpdated.send(book.id(), number);
     }
 
     public void added(Instrument instrument, Order order, long levelQuantity) {

@@ -107,6 +107,7 @@ public final class KnownVersions {
             // Auctions.
             .withMessage(StartAuctionEncoder.TEMPLATE_ID)
             .withMessage(AuctionUpdateEncoder.TEMPLATE_ID)
+            .withState("auction")
             .withFields(ListInstrumentEncoder.TEMPLATE_ID, ListInstrumentEncoder.auctionMillisEncodingOffset());
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR);

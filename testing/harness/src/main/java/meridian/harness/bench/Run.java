@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import meridian.client.OperatorClient;
 import meridian.client.SessionConfig;
@@ -119,9 +120,11 @@ final class Run {
                 index.startTimeline(startNanos);
                 monitor.startCounting(nanos -> timeline.isMeasured(nanos - startNanos));
                 faults.schedule(startNanos, startNanos + timeline.endNanos());
+                var auctions = AuctionSchedule.start(workload, operator, startNanos);
                 long stolenBefore = HostSteal.millis();
                 load.perform(Step.RUN, startNanos, PATIENCE.plusNanos(10 * timeline.endNanos()));
                 long stolenMillis = HostSteal.millis() - stolenBefore;
+                auctions.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
                 List<FaultOutcome> outcomes = faults.outcomes();
                 if (declaredOutages.file() != null || outsideFaults != null) {
                     faults.awaitEveryReplica();

@@ -107,7 +107,8 @@ final class ChaosPlan {
                 10,
                 slowReaderShare,
                 0,
-                1.0);
+                1.0,
+                null);
     }
 
     private void drawFault() {

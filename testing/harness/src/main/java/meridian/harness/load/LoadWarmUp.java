@@ -33,7 +33,24 @@ final class LoadWarmUp {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
     private static final Mix MIX = new Mix(0.44, 0.36, 0.14, 0.035, 0.01, 0.01, 0.005, 0.01, 0, 0);
     private static final Phase PHASE = new Phase(
-            2.5, 20_000, true, Phase.Arrivals.POISSON, 0, 0, 1.1, 0.8, MIX, 2, 0, 0.005, 0.005, 1_000, 0, 0.3, 1.0);
+            2.5,
+            20_000,
+            true,
+            Phase.Arrivals.POISSON,
+            0,
+            0,
+            1.1,
+            0.8,
+            MIX,
+            2,
+            0,
+            0.005,
+            0.005,
+            1_000,
+            0,
+            0.3,
+            1.0,
+            null);
     private static final Workload WORKLOAD = new Workload(
             "rehearsal", 1, 500, 200, 20, 0.5, 10_000, 200, 0, 0, 0, 0, 4, 0, 0, Marks.NONE, List.of(PHASE), List.of());
     private static final List<Step> STEPS =

@@ -171,6 +171,8 @@ public final class Figures {
                 measurements.count("resent"),
                 measurements.count("accounts_liquidated"),
                 measurements.count("orders_lapsed"),
+                measurements.count("crowd_orders"),
+                measurements.count("stops_released"),
                 measurements.countsUnder("rejected."),
                 measurements.countsUnder("disconnected."),
                 measurements.countsUnder("notice."));

@@ -93,6 +93,8 @@ public record Report(
             long resent,
             long accountsLiquidated,
             long ordersLapsed,
+            long crowdOrders,
+            long stopsReleased,
             Map<String, Long> rejections,
             Map<String, Long> disconnections,
             Map<String, Long> notices) {}

@@ -8,6 +8,7 @@ import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.reference.check.Messages;
@@ -26,6 +27,7 @@ final class Beliefs {
     private long levelsCrossed;
     private long accountsLiquidated;
     private long ordersLapsed;
+    private long stopsReleased;
 
     Beliefs(Workload workload, SweepSize sweepSize) {
         this.sweepSize = sweepSize;
@@ -66,6 +68,7 @@ final class Beliefs {
                 forget(trader, cancellation.orderRef());
                 ordersLapsed += cancellation.reason() == CancelReason.MarkMoved ? 1 : 0;
             }
+            case OrderTriggeredDecoder.TEMPLATE_ID -> stopsReleased++;
             case RejectedDecoder.TEMPLATE_ID -> forget(trader, outcomeId);
             case LiquidatedDecoder.TEMPLATE_ID -> {
                 if (Messages.isOriginalLiquidated(response, offset)) {
@@ -109,6 +112,7 @@ final class Beliefs {
         counts.put("sweeps", sweeps);
         counts.put("levels_crossed", levelsCrossed);
         counts.put("accounts_liquidated", accountsLiquidated);
+        counts.put("stops_released", stopsReleased);
         counts.put("orders_lapsed", ordersLapsed);
     }
 }

@@ -15,6 +15,8 @@ import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 import org.agrona.DirectBuffer;
 
 /** Turns what a share's traders intend into requests, given the orders that each believes it has. */
@@ -37,6 +39,7 @@ public final class OrderFlow {
     private final SweepSize sweepSize = new SweepSize();
     private final Beliefs beliefs;
     private final BookOwners owners;
+    private final Crowding crowding;
     private final long[] sent = new long[Kind.values().length];
     private final Market market;
     private final SplittableRandom random;
@@ -61,6 +64,7 @@ public final class OrderFlow {
         bookLevels = workload.bookLevels();
         makers = workload.makers();
         beliefs = new Beliefs(workload, sweepSize);
+        crowding = new Crowding(workload, share);
         owners = new BookOwners(workload, share);
         icebergShare = Math.min(MAX_ICEBERG_SHARE, RESTING_ICEBERGS / workload.restingOrders());
         Mix mix = first.mix();
@@ -79,6 +83,7 @@ public final class OrderFlow {
         sweepSize.aimAt(phase.sweepLevels());
         marketableShare = phase.sweepLevels();
         priceMovePct = phase.priceMovePct();
+        crowding.gather(phase.crowd());
         holdBooksAt(owners.orders(phase) * phase.restingShare());
     }
 
@@ -154,6 +159,9 @@ public final class OrderFlow {
         if (!(kind == Kind.CLOSE ? roomForCloses : roomForOrders) && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
             return false;
         }
+        if (kind == Kind.LIMIT && crowding.write(request, trader, clientOrderId, priceFactor, random)) {
+            return true;
+        }
         switch (kind) {
             case LIMIT -> passive(trader, clientOrderId, instrumentId, intended == kind ? anySide() : lastingSide(), 0);
             case CANCEL -> cancel(trader.openOrders, clientOrderId);
@@ -162,6 +170,7 @@ public final class OrderFlow {
             case MASS_CANCEL -> request.massCancel(clientOrderId, instrumentId);
             case QUOTE -> quote(clientOrderId, instrumentId);
             case CLOSE -> close(trader.positions, clientOrderId, instrumentId);
+            case STOP -> stop(trader, clientOrderId, instrumentId);
         }
         return true;
     }
@@ -226,6 +235,17 @@ public final class OrderFlow {
             quote.entries(2 * entry, entry < Mix.QUOTED_LEVELS ? bid - distance : ask + distance)
                     .entries(2 * entry + 1, restingLots() * Market.LOT);
         }
+    }
+
+    /** Its trigger lies where the other side's orders do, and is also its limit. It is cancelled and replaced as those are. */
+    private void stop(Trader trader, long clientOrderId, int instrumentId) {
+        Side side = anySide();
+        long trigger = passivePrice(instrumentId, side == Side.Buy ? Side.Sell : Side.Buy, 0);
+        int lots = restingLots();
+        request.order(clientOrderId, instrumentId, side, trigger, lots);
+        request.waitFor(TriggerKind.Stop, random.nextBoolean() ? TriggerSource.Mark : TriggerSource.LastTrade, trigger);
+        trader.openOrders.add(clientOrderId, instrumentId, side, trigger, lots);
+        beliefs.opened();
     }
 
     private void cancel(OpenOrders orders, long clientOrderId) {
@@ -309,6 +329,7 @@ public final class OrderFlow {
         for (Kind kind : Kind.values()) {
             counts.put("sent." + Fault.label(kind), sent[kind.ordinal()]);
         }
+        counts.put("crowd_orders", crowding.sent());
         counts.put("sent.invalid", invalidSent);
         beliefs.addCountsTo(counts);
         return counts;

@@ -3,6 +3,7 @@ package meridian.harness.traffic;
 import meridian.protocol.Envelope;
 import meridian.protocol.Quotes;
 import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MassQuoteEncoder;
@@ -13,6 +14,8 @@ import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -21,6 +24,7 @@ public final class Requests {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
+    private final ExtendedOrderEncoder extended = new ExtendedOrderEncoder();
     private final CancelOrderEncoder cancel = new CancelOrderEncoder();
     private final ReplaceOrderEncoder replace = new ReplaceOrderEncoder();
     private final MassCancelEncoder massCancel = new MassCancelEncoder();
@@ -50,6 +54,16 @@ public final class Requests {
                 .price(price)
                 .quantity(lots * Market.LOT)
                 .displayQuantity(0);
+    }
+
+    /** Makes a stop of the order that was written last. */
+    void waitFor(TriggerKind kind, TriggerSource source, long triggerPrice) {
+        buffer.setMemory(length(), ExtendedOrderEncoder.BLOCK_LENGTH - blockLength, (byte) 0);
+        blockLength = ExtendedOrderEncoder.BLOCK_LENGTH;
+        extended.wrapAndApplyHeader(buffer, 0, header)
+                .triggerKind(kind)
+                .triggerSource(source)
+                .triggerPrice(triggerPrice);
     }
 
     void cancel(long clientOrderId, long orderRef) {

@@ -30,7 +30,8 @@ public record Mix(
         MARKET,
         MASS_CANCEL,
         CLOSE,
-        QUOTE;
+        QUOTE,
+        STOP;
 
         public boolean isAggressive() {
             return this == IOC || this == FOK || this == MARKET || this == CLOSE;
@@ -38,8 +39,7 @@ public record Mix(
     }
 
     public Mix {
-        require(stop == 0, "stop must be 0, because the venue has no stop orders yet");
-        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel, close, quote)
+        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel, close, quote, stop)
                 .summaryStatistics();
         require(shares.getMin() >= 0 && shares.getSum() > 0, "mix needs a share above 0, and none below");
     }
@@ -50,7 +50,7 @@ public record Mix(
 
     /** In the order of {@link Kind}. The length decides what a seed draws, so the kinds after mass cancels are there only as far as they are used. */
     public double[] shares() {
-        double[] shares = {limit, cancel, replace, ioc, fok, market, massCancel, close, quote};
+        double[] shares = {limit, cancel, replace, ioc, fok, market, massCancel, close, quote, stop};
         int length = shares.length;
         while (length > Kind.CLOSE.ordinal() && shares[length - 1] == 0) {
             length--;

@@ -20,7 +20,8 @@ public record Phase(
         double reconnectsPerS,
         double slowReaderShare,
         double makerShare,
-        Double restingShare) {
+        Double restingShare,
+        Crowd crowd) {
 
     public enum Arrivals {
         POISSON,
@@ -55,7 +56,7 @@ public record Phase(
 
     /** The part of all its requests that the makers send. */
     public double makersPart() {
-        double passive = mix.limit() + mix.cancel() + mix.replace() + mix.massCancel();
+        double passive = mix.limit() + mix.cancel() + mix.replace() + mix.massCancel() + mix.stop();
         return makerShare * passive / (passive + mix.ioc() + mix.fok() + mix.market() + mix.close());
     }
 

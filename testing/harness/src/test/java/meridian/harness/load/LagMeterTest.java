@@ -31,6 +31,7 @@ class LagMeterTest {
                 0,
                 0,
                 0,
+                null,
                 null);
         LagMeter meter = new LagMeter(NodeRole.DROPCOPY, new Timeline(List.of(phase)));
         meter.startTimeline(0);

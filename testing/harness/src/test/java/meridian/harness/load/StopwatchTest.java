@@ -95,6 +95,23 @@ class StopwatchTest {
 
     private static Phase phase(double seconds, boolean measured) {
         return new Phase(
-                seconds, 1_000, measured, null, 0, 0, 0, 0, new Mix(1, 0, 0, 0, 0, 0, 0), 0, 0, 0, 0, 0, 0, 0, null);
+                seconds,
+                1_000,
+                measured,
+                null,
+                0,
+                0,
+                0,
+                0,
+                new Mix(1, 0, 0, 0, 0, 0, 0),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                null,
+                null);
     }
 }

@@ -63,7 +63,7 @@ class WorkloadFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # written                  | changed to                    | complaint
-            close = 0.01               | stop = 0.01                   | mix: stop must be 0, because the venue has no stop orders yet
+            close = 0.01               | stop = -0.01                  | mix: mix needs a share above 0, and none below
             close = 0.01               | quote = -0.01                 | mix needs a share above 0, and none below
             makers = 200               | makers = 0                    | maker_share needs makers
             makers = 200               | makers = 120000               | makers must be from 0 to one less than sessions

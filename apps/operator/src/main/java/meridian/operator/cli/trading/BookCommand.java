@@ -1,5 +1,7 @@
 package meridian.operator.cli.trading;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
 import meridian.client.marketdata.LocalBook;
@@ -76,6 +78,7 @@ public final class BookCommand extends TraderCommand {
                             feeds(instrument),
                             instrument.hasQuorum() ? "" : ". There is no quorum, so only closing orders are taken");
         }
+        book.auction().ifPresent(auction -> printAuction(instrument, auction));
         Table ladder = new Table(">BID", ">PRICE", ">ASK");
         List<Level> asks = book.levels(Side.Sell, depth);
         for (int i = asks.size() - 1; i >= 0; i--) {
@@ -88,5 +91,19 @@ public final class BookCommand extends TraderCommand {
             ladder.row(Catalogue.quantity(instrument, bid.quantity()), Catalogue.price(instrument, bid.price()), "");
         }
         ladder.print(out());
+    }
+
+    private void printAuction(Instrument instrument, LocalBook.Auction auction) {
+        String surplus = auction.imbalance() == 0
+                ? ""
+                : ", and " + Catalogue.quantity(instrument, Math.abs(auction.imbalance())) + " more is "
+                        + (auction.imbalance() > 0 ? "bid" : "offered");
+        String outcome = auction.price() == 0
+                ? "nothing would trade"
+                : Catalogue.quantity(instrument, auction.volume()) + " would trade at "
+                        + Catalogue.price(instrument, auction.price()) + surplus;
+        out().printf(
+                        "The auction ends at %s. So far %s%n",
+                        Instant.ofEpochSecond(0, auction.endsAtNanos()).truncatedTo(ChronoUnit.SECONDS), outcome);
     }
 }

@@ -83,17 +83,24 @@ public final class ListingCommands {
         @Mixin
         private QuorumOptions feedOptions;
 
+        @Option(names = "--auction", paramLabel = "SECONDS", description = "Open it through an auction of this length.")
+        private Integer auctionSeconds;
+
         @Override
         public Integer call() {
             Catalogue catalogue = Catalogue.of(venue());
             int id = catalogue.nextInstrumentId();
             Asset baseAsset = base == null ? null : catalogue.asset(base);
+            long auctionMillis = auctionSeconds == null
+                    ? 0
+                    : AuctionCommand.length(auctionSeconds).toMillis();
             int quorum = feedOptions.checkedFor(feeds);
             return request(
                     "Listed " + symbol + " as instrument " + id,
                     operator -> operator.listInstrument(listing -> {
                         terms.encode(listing, id, symbol, baseAsset, catalogue.asset(quote));
-                        listing.quorum((short) quorum)
+                        listing.auctionMillis(auctionMillis)
+                                .quorum((short) quorum)
                                 .allowFewerFeeds(feedOptions.allowFewerFeeds ? Flag.Yes : Flag.No);
                         for (int place = 0; place < feeds.size(); place++) {
                             listing.feeds(place, feeds.get(place));
@@ -113,6 +120,7 @@ public final class ListingCommands {
             explanations.put(
                     RejectReason.InvalidField,
                     "over seven feeds are enabled, or --quorum is no majority of them: name this book's with --feeds");
+            explanations.put(RejectReason.FeatureNotActive, AuctionCommand.NEEDS_FINAL_VERSION);
             return explanations;
         }
     }

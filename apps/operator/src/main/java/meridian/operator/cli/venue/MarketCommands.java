@@ -31,7 +31,9 @@ public final class MarketCommands {
                     operator -> operator.setInstrumentStatus(id, status),
                     Map.of(
                             RejectReason.StaleIndex,
-                            "its positions would be settled at an index that is not trusted: give the price with set-index first"));
+                            "its positions would be settled at an index that is not trusted: give the price with set-index first",
+                            RejectReason.BookCrossed,
+                            "an auction has left its bids above its asks: reopen it with 'meridian auction'"));
         }
     }
 

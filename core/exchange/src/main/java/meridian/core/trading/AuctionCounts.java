@@ -1,0 +1,106 @@
+package meridian.core.trading;
+
+import static meridian.core.store.Table.NONE;
+
+import meridian.core.state.Auction;
+import meridian.core.state.Auctions;
+import meridian.core.state.BookSide;
+import meridian.core.state.Books;
+import meridian.core.state.Instrument;
+import meridian.core.state.Order;
+import meridian.core.state.State;
+import meridian.core.state.Venue;
+import meridian.core.wire.Feed;
+import meridian.protocol.sbe.Side;
+
+/**
+ * Finds an auction's price by walking down both sides in step, as the executions will. That takes one order at a time, and a few figures
+ * of state however large the book is.
+ */
+final class AuctionCounts implements FollowUp {
+    private static final int WORK_OF_AN_ITEM = 1;
+    private static final long PAUSE_NANOS = 500_000_000;
+
+    private final Venue venue;
+    private final Auctions auctions;
+    private final Books books;
+    private final Cancels cancels;
+    private final Feed feed;
+    private final Auction auction;
+    private final Order bid;
+    private final Order ask;
+
+    AuctionCounts(State state, Cancels cancels, Feed feed) {
+        this.venue = state.venue;
+        this.auctions = state.auctions;
+        this.books = state.books;
+        this.cancels = cancels;
+        this.feed = feed;
+        this.auction = new Auction(state);
+        this.bid = new Order(state.orders);
+        this.ask = new Order(state.orders);
+    }
+
+    void begin(Instrument book) {
+        auction.of(book).beginCount(books.first(book.side(Side.Buy)), books.first(book.side(Side.Sell)));
+    }
+
+    @Override
+    public int nextDue(int fromBook) {
+        return auctions.nextCounting(fromBook);
+    }
+
+    @Override
+    public int doNext(Instrument book) {
+        auction.of(book);
+        BookSide bids = book.side(Side.Buy);
+        if (!cancelsNext(bids, bid) && !cancelsNext(bids.opposite(), ask)) {
+            advance(bids, bids.opposite());
+        }
+        return WORK_OF_AN_ITEM;
+    }
+
+    /** Takes the side's next order in hand, if it has one, and returns whether that was void. */
+    private boolean cancelsNext(BookSide side, Order next) {
+        return auction.next(side) != NONE && cancels.ifVoid(side, next.moveTo(auction.next(side)));
+    }
+
+    private void advance(BookSide bids, BookSide asks) {
+        long bidFront = front(bids, bid, 0);
+        long askFront = front(asks, ask, Long.MAX_VALUE);
+        boolean priced = auction.price() != 0;
+        if (!priced && bidFront >= askFront) {
+            count(auction.total(bids) <= auction.total(asks) ? bid : ask);
+        } else if (!priced && auction.total(bids) > 0 && auction.total(asks) > 0) {
+            long tick = bids.instrument.tickSize();
+            long low = Math.max(auction.lastPrice(asks), bidFront);
+            long high = Math.min(auction.lastPrice(bids), askFront);
+            auction.setPrice(Math.min(high, Math.max(low, bids.instrument.referencePrice() / tick * tick)));
+        } else if (priced && reachesPrice(bids, bid)) {
+            count(bid);
+        } else if (priced && reachesPrice(asks, ask)) {
+            count(ask);
+        } else {
+            long wanted = priced ? auction.total(bids) : 0;
+            long offered = priced ? auction.total(asks) : 0;
+            feed.auctionUpdated(bids.instrument, auction, Math.min(wanted, offered), wanted - offered);
+            auction.finishCount(venue.nowNanos() + PAUSE_NANOS);
+        }
+    }
+
+    /** The best price on a side at which something is still unmatched. */
+    private long front(BookSide side, Order next, long ifNothing) {
+        if (auction.total(side) > auction.total(side.opposite())) {
+            return auction.lastPrice(side);
+        }
+        return auction.next(side) == NONE ? ifNothing : next.price();
+    }
+
+    private boolean reachesPrice(BookSide side, Order next) {
+        return auction.next(side) != NONE && side.reaches(next.price(), auction.price());
+    }
+
+    private void count(Order next) {
+        auction.count(next, books.behind(next));
+    }
+}

@@ -1,0 +1,137 @@
+package meridian.core.trading;
+
+import meridian.core.state.Auction;
+import meridian.core.state.BookSide;
+import meridian.core.state.Instrument;
+import meridian.core.state.Order;
+import meridian.core.state.State;
+import meridian.core.state.Ticket;
+import meridian.core.wire.Feed;
+import meridian.core.wire.Output;
+import meridian.core.wire.Responses;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.Side;
+
+/** Executes an auction's orders at the price that its last count found, and then opens the book. */
+final class Uncrossing implements FollowUp {
+    private final State state;
+    private final AuctionCounts counts;
+    private final Risk risk;
+    private final Settlement settlement;
+    private final Matching matching;
+    private final Cancels cancels;
+    private final Output output;
+    private final Auction auction;
+    private final Ticket bid;
+    private final Ticket ask;
+
+    Uncrossing(
+            State state,
+            AuctionCounts counts,
+            Risk risk,
+            Settlement settlement,
+            Matching matching,
+            Cancels cancels,
+            Output output) {
+        this.state = state;
+        this.counts = counts;
+        this.risk = risk;
+        this.settlement = settlement;
+        this.matching = matching;
+        this.cancels = cancels;
+        this.output = output;
+        this.auction = new Auction(state);
+        this.bid = new Ticket(state);
+        this.ask = new Ticket(state);
+    }
+
+    @Override
+    public int nextDue(int fromBook) {
+        return state.instruments.next(InstrumentStatus.Uncrossing, fromBook);
+    }
+
+    @Override
+    public int doNext(Instrument book) {
+        long price = auction.of(book).price();
+        BookSide bids = book.side(Side.Buy);
+        if (bids.crosses(price) && bids.opposite().crosses(price)) {
+            bid.pickUpFirst(bids);
+            ask.pickUpFirst(bids.opposite());
+            meet();
+        } else if (book.isCrossed()) {
+            counts.begin(book);
+        } else {
+            book.setStatus(InstrumentStatus.Open);
+            output.feed().updated(book);
+        }
+        return FollowUps.WORK_OF_A_MEETING;
+    }
+
+    private void meet() {
+        if (cancels.ifVoid(bid.side(), bid.order) || cancels.ifVoid(ask.side(), ask.order)) {
+            return;
+        }
+        long quantity = Math.min(bid.order.open(), ask.order.open());
+        Ticket maker = bid.order.joined() < ask.order.joined() ? bid : ask;
+        Ticket taker = bid.order.joined() < ask.order.joined() ? ask : bid;
+        if (bid.order.account() == ask.order.account()) {
+            offset(bid, quantity);
+            offset(ask, quantity);
+        } else if (passesOpenInterestLimit(quantity)) {
+            cancels.cancel(taker, Responses.UNSOLICITED, CancelReason.Unfilled);
+        } else {
+            execute(maker, taker, quantity);
+        }
+    }
+
+    /** Both have been counted, so to cancel more of one than of the other would let an account move the price for nothing. */
+    private void offset(Ticket own, long quantity) {
+        if (own.order.open() == quantity) {
+            cancels.cancel(own, Responses.UNSOLICITED, CancelReason.SelfTrade);
+        } else {
+            risk.setOpen(own, own.order.open() - quantity);
+            output.responses().replaced(own, Responses.UNSOLICITED, true);
+            putBack(own);
+        }
+    }
+
+    private boolean passesOpenInterestLimit(long quantity) {
+        Instrument book = bid.instrument();
+        if (!book.isPerpetual()) {
+            return false;
+        }
+        long rise = quantity - bid.position.opposite(bid.side()) - ask.position.opposite(ask.side());
+        return rise > 0 && book.openInterest() + rise > book.maxOpenInterest();
+    }
+
+    private void execute(Ticket maker, Ticket taker, long quantity) {
+        Instrument book = maker.instrument();
+        settlement.begin(book, auction.price(), quantity, notional(book, auction.price(), quantity));
+        output.feed().traded(maker.side(), Feed.NO_ORDER, 0);
+        settlement.settle(maker, Liquidity.Maker, book.makerFeeBps());
+        settlement.settle(taker, Liquidity.Taker, book.takerFeeBps());
+        matching.afterExecution(maker, taker, auction.price());
+        putBack(maker);
+        putBack(taker);
+    }
+
+    /** However often an order executes, a spot buy then pays no more than it holds, and a perpetual's loses less than one atom. */
+    private long notional(Instrument book, long price, long quantity) {
+        long before = book.perpetualBit() * auction.addExecuted(quantity) % book.valueDivisor();
+        return book.down(price, before + quantity) - book.down(price, before);
+    }
+
+    private void putBack(Ticket ticket) {
+        Order order = ticket.order;
+        if (order.open() < order.shown()) {
+            cancels.withdraw(ticket, order.shown() - order.open());
+        }
+        if (order.open() == 0) {
+            ticket.finish();
+        } else {
+            order.save();
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.COINS;
+import static meridian.core.fixture.Exchange.DOLLARS;
+import static meridian.core.fixture.Exchange.PERPETUAL;
+import static meridian.core.fixture.Exchange.SPOT;
+import static meridian.core.fixture.Exchange.level;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Sender;
+import meridian.core.fixture.Trader;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.StartAuctionEncoder;
+import org.junit.jupiter.api.Test;
+
+class AuctionsTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final Exchange exchange = new Exchange(
+            2, listing -> listing.auctionMillis(1_000).maxQuantity(20_000).maxOpenInterest(20_000));
+    private final Sender send = exchange.send;
+    private final Trader alice = exchange.trader(SPOT, 10_000_000);
+    private final Trader bob = exchange.trader(SPOT, 10_000_000);
+    private final Trader carol = exchange.trader(SPOT, 10_000_000);
+
+    @Test
+    void allThatCrossesTradesAtOnePriceAndTheOlderOrderIsTheMaker() {
+        alice.buys(5).at(110);
+        bob.sells(8).at(102);
+        carol.buys(10).at(104);
+        carol.buys(1).atMarket();
+        carol.isRefused(RejectReason.NotInAuction);
+        send.tick();
+        exchange.expectFeed(SPOT, "auction: 8 at 104, imbalance 7");
+
+        endTheAuction();
+
+        bob.hears("filled #1: 5 at 104 as Taker, 3 open, fee 0", "filled #1: 3 at 104 as Maker, 0 open, fee 0");
+        alice.has(DOLLARS, 10_000_000 - 520, 0);
+        exchange.expectBids(SPOT, level(7, 104));
+        assertThat(status(SPOT)).isEqualTo(InstrumentStatus.Open);
+    }
+
+    @Test
+    void theReferenceDecidesAmongPricesThatAreAsGood() {
+        alice.buys(5).at(110);
+        bob.sells(5).at(90);
+        send.index(SPOT, 97);
+        endTheAuction();
+        alice.hears("filled #1: 5 at 97 as Maker, 0 open, fee 0");
+    }
+
+    @Test
+    void noOtherPriceWouldTradeMore() {
+        SplittableRandom random = new SplittableRandom(1);
+        Trader buyer = alice.on(PERPETUAL);
+        for (int round = 0; round < 50; round++) {
+            long[] wanted = new long[10];
+            long[] offered = new long[10];
+            for (int placed = 0; placed < 4; placed++) {
+                int bid = random.nextInt(10);
+                int ask = random.nextInt(10);
+                long quantity = 2 + random.nextInt(5);
+                buyer.buys(quantity).at(95 + bid);
+                bob.on(PERPETUAL).sells(9 - quantity).showing(1).at(95 + ask);
+                IntStream.rangeClosed(0, bid).forEach(price -> wanted[price] += quantity);
+                IntStream.range(ask, 10).forEach(price -> offered[price] += 9 - quantity);
+            }
+            long before = buyer.size();
+            send.index(PERPETUAL, 100);
+            endTheAuction();
+
+            assertThat(IntStream.range(0, 10)
+                            .mapToLong(price -> Math.min(wanted[price], offered[price]))
+                            .max())
+                    .hasValue(buyer.size() - before);
+            send.massCancel(alice.session(), 0);
+            send.massCancel(bob.session(), 0);
+            send.setStatus(PERPETUAL, InstrumentStatus.Halted);
+            reopenTheVenue();
+        }
+    }
+
+    @Test
+    void anAccountThatMeetsItselfLosesNoMoreOfOneOrderThanOfTheOther() {
+        alice.sells(1).at(90);
+        bob.sells(10).at(100);
+        alice.buys(11).at(110);
+
+        endTheAuction();
+
+        alice.hears(
+                "replaced #2: 10 open at 110, kept place Yes",
+                "cancelled #1: 1 SelfTrade",
+                "filled #2: 10 at 100 as Taker, 0 open, fee 0");
+        alice.has(COINS, 1_010, 0);
+    }
+
+    @Test
+    void aLapsedOrderSetsNoPriceAndStopsWaitForTheOpening() {
+        alice.on(PERPETUAL).buys(100).at(100);
+        carol.on(PERPETUAL).sells(1).stop(95).at(99);
+        send.index(PERPETUAL, 90);
+        bob.on(PERPETUAL).sells(5).at(89);
+        alice.on(PERPETUAL).buys(5).at(91);
+
+        endTheAuction();
+
+        alice.hears("cancelled #1: 100 MarkMoved", "filled #2: 5 at 90 as Taker, 0 open, fee 0");
+        carol.hears("triggered #1: 1 at 99, refusal 0");
+    }
+
+    @Test
+    void theOpenInterestStaysWithinItsLimit() {
+        Trader dave = exchange.trader(PERPETUAL, 10_000_000);
+        alice.on(PERPETUAL).buys(15_000).at(100);
+        carol.on(PERPETUAL).buys(15_000).at(100);
+        bob.on(PERPETUAL).sells(15_000).at(100);
+        dave.sells(15_000).at(100);
+
+        endTheAuction();
+
+        dave.hears("cancelled #1: 15000 Unfilled");
+    }
+
+    @Test
+    void neitherAnOutageNorAStaleIndexLetsAnAuctionEnd() {
+        send.advance(20 * SECOND);
+        send.tick();
+        assertThat(status(SPOT)).isEqualTo(InstrumentStatus.Auction);
+
+        endTheAuction();
+
+        assertThat(status(SPOT)).isEqualTo(InstrumentStatus.Open);
+        assertThat(status(PERPETUAL)).isEqualTo(InstrumentStatus.Auction);
+    }
+
+    @Test
+    void aBookThatIsHaltedWhileCrossedReopensOnlyByAnotherAuction() {
+        alice.buys(5).at(101);
+        bob.sells(5).at(99);
+        send.setStatus(SPOT, InstrumentStatus.Halted);
+        endTheAuction();
+        send.setStatus(SPOT, InstrumentStatus.Open);
+        exchange.expectOperator("rejected: BookCrossed 0");
+
+        reopenTheVenue();
+        endTheAuction();
+
+        alice.has(COINS, 1_005, 0);
+    }
+
+    @Test
+    void aLargeAuctionTakesManyRecordsAndSurvivesASnapshotAndALostOrder() throws IOException {
+        Trader buyer = alice.on(PERPETUAL);
+        for (int placed = 0; placed < 2_600; placed++) {
+            (placed < 2_400 ? buyer : carol.on(PERPETUAL)).buys(1).at(101);
+            bob.on(PERPETUAL).sells(1).at(99);
+        }
+        buyer.buys(7).at(100);
+        endTheAuction();
+        assertThat(buyer.size()).isZero();
+        exchange.goOnBesideACopy();
+        alice.cancels(1);
+        alice.isRefused(RejectReason.InstrumentNotOpen);
+
+        send.massCancel(carol.session(), 0); // The count has got as far as her orders.
+        while (exchange.core.wantsToProceed()) {
+            send.tick();
+        }
+
+        assertThat(buyer.size()).isEqualTo(2_407);
+        assertThat(status(PERPETUAL)).isEqualTo(InstrumentStatus.Open);
+    }
+
+    private void endTheAuction() {
+        send.advance(SECOND);
+        send.tick();
+    }
+
+    private void reopenTheVenue() {
+        send.write(new StartAuctionEncoder()::wrapAndApplyHeader).millis(1_000);
+        send.request(Sender.OPERATOR);
+    }
+
+    private InstrumentStatus status(int book) {
+        return exchange.core.instrument(book).status();
+    }
+}
