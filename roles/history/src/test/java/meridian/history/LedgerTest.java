@@ -11,11 +11,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import meridian.core.Core;
+import meridian.history.read.AccountHistory;
 import meridian.history.read.Fills;
 import meridian.history.read.HistoryReader;
+import meridian.history.read.OrderState;
+import meridian.history.read.Page;
 import meridian.history.read.Reconciliation;
 import meridian.history.read.Statement;
 import meridian.history.rows.Batch;
@@ -29,6 +34,7 @@ import meridian.history.sql.Progress;
 import meridian.history.sql.Sql;
 import meridian.history.sql.Upkeep;
 import meridian.platform.config.DatabaseFile;
+import meridian.protocol.sbe.InstrumentKind;
 import meridian.stream.block.Timelines;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -229,6 +235,64 @@ class LedgerTest {
                     .allSatisfy(held -> assertThat(closing)
                             .containsEntry(core.asset(held.assetId()).symbol(), held.balance()));
         }
+    }
+
+    @Test
+    void pagesOfAnAccountsOrdersFillsAndLedgerJoinUp() throws SQLException {
+        Database database = database("account");
+        Core core = write(VENUE, database, 0, HALF);
+        int accountId = Integer.parseInt(
+                select(database, "select account_id from fills group by 1 order by count(*) desc limit 1")
+                        .get(0));
+        List<String> orders = new ArrayList<>();
+        List<String> fills = new ArrayList<>();
+        Map<Integer, Long> balances = new HashMap<>();
+        try (Sql sql = database.connectToRead()) {
+            AccountHistory history = new AccountHistory(sql, accountId);
+            var anyEnding = new AccountHistory.Endings(true, true, true, true);
+            for (InstrumentKind kind : List.of(InstrumentKind.Spot, InstrumentKind.Perpetual)) {
+                var books = new AccountHistory.Books(kind, 0);
+                everyPage(page -> history.endedOrders(books, anyEnding, page), OrderState::changedNanos)
+                        .forEach(order -> orders.add("%d %d %d %d %d"
+                                .formatted(
+                                        order.id().sessionId(),
+                                        order.id().orderRef(),
+                                        order.filledQuantity(),
+                                        order.fees(),
+                                        order.openQuantity())));
+                everyPage(page -> history.fills(books, null, page), AccountHistory.Fill::timeNanos)
+                        .forEach(fill -> fills.add(Long.toString(fill.executionId())));
+            }
+            everyPage(page -> history.ledger(0, HALF, page), AccountHistory.Entry::timeNanos)
+                    .forEach(entry -> balances.merge(entry.assetId(), entry.amount(), Long::sum));
+        }
+
+        assertThat(orders).hasSizeGreaterThan(50).containsExactlyInAnyOrderElementsOf(select(database, """
+                select a.session_id, a.order_ref, coalesce(sum(f.quantity), 0), coalesce(sum(f.fee), 0), 0
+                from order_events a left join fills f using (account_id, session_id, order_ref)
+                where a.event = 'Accepted' and a.account_id = %d group by 1, 2
+                having min(f.open_quantity) = 0
+                    or (a.session_id, a.order_ref) in (select session_id, order_ref from order_events where event = 'Cancelled')""".formatted(
+                        accountId)));
+        assertThat(fills)
+                .containsExactlyInAnyOrderElementsOf(
+                        select(database, "select execution_id from fills where account_id = " + accountId));
+        assertThat(core.account(accountId).balances())
+                .allSatisfy(held -> assertThat(balances).containsEntry(held.assetId(), held.balance()));
+    }
+
+    private interface Paged<T> {
+        List<T> read(Page page) throws SQLException;
+    }
+
+    private static <T> List<T> everyPage(Paged<T> paged, ToLongFunction<T> timeNanos) throws SQLException {
+        List<T> all = new ArrayList<>();
+        for (Optional<Page> page = Optional.of(new Page(0, Long.MAX_VALUE, 0, 3)); page.isPresent(); ) {
+            List<T> rows = paged.read(page.get());
+            all.addAll(rows);
+            page = page.get().after(rows, timeNanos);
+        }
+        return all;
     }
 
     @Test

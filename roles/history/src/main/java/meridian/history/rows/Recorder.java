@@ -6,6 +6,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -13,6 +14,7 @@ import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.OrderTriggeredDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -23,6 +25,7 @@ public final class Recorder implements RecordHandler {
     private final Core core;
     private final RecordOutput output;
     private final TradeRows trades;
+    private final OrderRows orders;
     private final OperatorRows operations;
     private final UnsafeBuffer request = new UnsafeBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -39,6 +42,7 @@ public final class Recorder implements RecordHandler {
         this.core = core;
         this.output = output;
         trades = new TradeRows(core);
+        orders = new OrderRows(trades::accountOf);
         operations = new OperatorRows(core);
         firstRecorded = after + 1;
         batch = new Batch(after);
@@ -84,9 +88,11 @@ public final class Recorder implements RecordHandler {
 
     private void addRows(int key, DirectBuffer message, int offset) {
         switch (Envelope.templateId(message, offset)) {
-            case OrderAcceptedDecoder.TEMPLATE_ID -> trades.onAccepted(batch, key, message, offset, request);
-            case OrderReplacedDecoder.TEMPLATE_ID -> trades.onReplaced(batch, key, message, offset);
-            case OrderCancelledDecoder.TEMPLATE_ID -> trades.onCancelled(batch, key, message, offset);
+            case OrderAcceptedDecoder.TEMPLATE_ID, ExtendedOrderAcceptedDecoder.TEMPLATE_ID ->
+                orders.onAccepted(batch, key, message, offset, request);
+            case OrderReplacedDecoder.TEMPLATE_ID -> orders.onReplaced(batch, key, message, offset, request);
+            case OrderTriggeredDecoder.TEMPLATE_ID -> orders.onTriggered(batch, key, message, offset);
+            case OrderCancelledDecoder.TEMPLATE_ID -> orders.onCancelled(batch, key, message, offset);
             case OrderFilledDecoder.TEMPLATE_ID -> trades.onFilled(batch, key, message, offset);
             case LiquidatedDecoder.TEMPLATE_ID -> trades.onLiquidated(batch, key, message, offset);
             case DoneDecoder.TEMPLATE_ID -> operations.onDone(batch, request);

@@ -9,7 +9,8 @@ public enum Table {
     ASSETS("asset_id, symbol, decimals"),
     INSTRUMENTS("instrument_id, symbol, kind, base_asset_id, quote_asset_id, price_decimals, quantity_decimals"),
     ORDER_EVENTS(
-            "account_id, session_id, order_ref, event, quantity, price, instrument_id, side, order_type, time_in_force, cancel_reason"),
+            "account_id, session_id, order_ref, event, quantity, price, instrument_id, side, order_type, time_in_force, cancel_reason,"
+                    + " reduce_only, trigger_price, trigger_kind, trigger_source, tag"),
     FILLS(
             "execution_id, account_id, session_id, order_ref, instrument_id, side, liquidity, price, quantity, open_quantity,"
                     + " quote_asset_id, proceeds, funding, fee, base_asset_id, base_amount"),

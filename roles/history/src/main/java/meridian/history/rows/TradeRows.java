@@ -9,11 +9,7 @@ import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.MessageHeaderDecoder;
-import meridian.protocol.sbe.NewOrderDecoder;
-import meridian.protocol.sbe.OrderAcceptedDecoder;
-import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
-import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.Side;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
@@ -29,44 +25,11 @@ final class TradeRows {
     private final Int2IntHashMap accountOfSession = new Int2IntHashMap(0);
     private final Book[] books = new Book[Core.MAX_INSTRUMENT_ID + 1];
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final NewOrderDecoder order = new NewOrderDecoder();
-    private final OrderAcceptedDecoder accepted = new OrderAcceptedDecoder();
-    private final OrderReplacedDecoder replaced = new OrderReplacedDecoder();
-    private final OrderCancelledDecoder cancelled = new OrderCancelledDecoder();
     private final OrderFilledDecoder fill = new OrderFilledDecoder();
     private final LiquidatedDecoder liquidated = new LiquidatedDecoder();
 
     TradeRows(Core core) {
         this.core = core;
-    }
-
-    void onAccepted(Batch batch, int sessionId, DirectBuffer response, int offset, DirectBuffer request) {
-        accepted.wrapAndApplyHeader(response, offset, header);
-        order.wrapAndApplyHeader(request, 0, header);
-        orderEvent(batch, sessionId, accepted.clientOrderId(), "Accepted")
-                .add(accepted.quantity())
-                .add(accepted.price())
-                .add(accepted.instrumentId())
-                .add(accepted.side())
-                .add(order.orderType())
-                .add(order.timeInForce())
-                .addNulls(1);
-    }
-
-    void onReplaced(Batch batch, int sessionId, DirectBuffer response, int offset) {
-        replaced.wrapAndApplyHeader(response, offset, header);
-        orderEvent(batch, sessionId, replaced.orderRef(), "Replaced")
-                .add(replaced.quantity())
-                .add(replaced.price())
-                .addNulls(5);
-    }
-
-    void onCancelled(Batch batch, int sessionId, DirectBuffer response, int offset) {
-        cancelled.wrapAndApplyHeader(response, offset, header);
-        orderEvent(batch, sessionId, cancelled.orderRef(), "Cancelled")
-                .add(cancelled.quantity())
-                .addNulls(5)
-                .add(cancelled.reason());
     }
 
     void onFilled(Batch batch, int sessionId, DirectBuffer response, int offset) {
@@ -132,15 +95,7 @@ final class TradeRows {
         }
     }
 
-    private Rows orderEvent(Batch batch, int sessionId, long orderRef, String event) {
-        return batch.row(Table.ORDER_EVENTS)
-                .add(accountOf(sessionId))
-                .add(sessionId)
-                .add(orderRef)
-                .add(event);
-    }
-
-    private int accountOf(int sessionId) {
+    int accountOf(int sessionId) {
         int accountId = accountOfSession.get(sessionId);
         if (accountId == 0) {
             accountId = core.session(sessionId).accountId();

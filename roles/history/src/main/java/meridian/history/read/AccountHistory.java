@@ -1,0 +1,266 @@
+package meridian.history.read;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import meridian.history.sql.Sql;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+
+/** One account's orders, fills and ledger, a page at a time and in the venue's integers. Every statement names the account. */
+public record AccountHistory(Sql sql, int accountId) {
+    private static final String ON_BOOKS =
+            "instrument_id in (select instrument_id from instruments where kind = ? and ? in (0, instrument_id))";
+
+    /** @param instrumentId 0 for all of that kind */
+    public record Books(InstrumentKind kind, int instrumentId) {}
+
+    /** Which ended orders are wanted: by how they ended, and by whether they began with a trigger. */
+    public record Endings(boolean filled, boolean cancelled, boolean plain, boolean stops) {}
+
+    /** @param order both numbers are 0 if the venue made it */
+    public record Fill(
+            long sequence,
+            long timeNanos,
+            long executionId,
+            OrderState.Id order,
+            String tag,
+            int instrumentId,
+            Side side,
+            Liquidity liquidity,
+            long price,
+            long quantity,
+            long openQuantity,
+            long fee) {}
+
+    /** Instrument and execution are 0 for a transfer. */
+    public record Entry(
+            long sequence, long timeNanos, String kind, int assetId, long amount, int instrumentId, long executionId) {}
+
+    /** By the time at which they ended. An order whose acceptance the history lacks is left out. */
+    public List<OrderState> endedOrders(Books books, Endings wanted, Page page) throws SQLException {
+        String newest = """
+                select * from (
+                    select e.time_nanos, e.session_id, e.order_ref from %s e
+                    where e.%s and ? and e.account_id = ? and e.time_nanos between ? and ? and (
+                        select count(*) from order_events a
+                        where a.account_id = e.account_id and a.session_id = e.session_id and a.order_ref = e.order_ref
+                            and a.event = 'Accepted' and a.%s and case when a.trigger_kind is null then ? else ? end) > 0
+                    order by 1 desc, 2 desc, 3 desc limit ?) as %1$s_ended""";
+        Function<Boolean, Stream<Object>> values = isWanted -> Stream.of(
+                isWanted,
+                accountId,
+                page.fromNanos(),
+                page.throughNanos(),
+                books.kind().name(),
+                books.instrumentId(),
+                wanted.plain(),
+                wanted.stops(),
+                page.skipped() + page.limit());
+        List<OrderState.Id> ids = sql.list(
+                newest.formatted("fills", "open_quantity = 0", ON_BOOKS)
+                        + " union all "
+                        + newest.formatted("order_events", "event = 'Cancelled'", ON_BOOKS)
+                        + " order by 1 desc, 2 desc, 3 desc limit ? offset ?",
+                AccountHistory::orderId,
+                Stream.of(
+                                values.apply(wanted.filled()),
+                                values.apply(wanted.cancelled()),
+                                Stream.<Object>of(page.limit(), page.skipped()))
+                        .flatMap(Function.identity())
+                        .toArray());
+        List<OrderState> orders = new ArrayList<>();
+        for (OrderState.Id id : ids) {
+            orders.add(order(id).orElseThrow());
+        }
+        return orders;
+    }
+
+    public Optional<OrderState> order(OrderState.Id id) throws SQLException {
+        var found = new Sql.RowHandler() {
+            private OrderState order;
+            private boolean neverTraded;
+
+            @Override
+            public void onRow(ResultSet row) throws SQLException {
+                if (row.getString("event").equals("Accepted")) {
+                    order = accepted(id, row);
+                } else if (order != null) {
+                    neverTraded = apply(row, order);
+                }
+            }
+        };
+        sql.forEach(
+                "select * from order_events where account_id = ? and session_id = ? and order_ref = ? order by sequence, event = 'Cancelled', event",
+                found,
+                accountId,
+                id.sessionId(),
+                id.orderRef());
+        if (found.order != null && !found.neverTraded) {
+            addFills(found.order);
+        }
+        return Optional.ofNullable(found.order);
+    }
+
+    public Optional<OrderState.Id> newestWithTag(String tag) throws SQLException {
+        return sql
+                .list(
+                        "select session_id, order_ref from order_events where account_id = ? and tag = ? order by sequence desc limit 1",
+                        AccountHistory::orderId,
+                        accountId,
+                        tag)
+                .stream()
+                .findFirst();
+    }
+
+    /** @param order null for all */
+    public List<Fill> fills(Books books, OrderState.Id order, Page page) throws SQLException {
+        return sql.list(
+                """
+                select *, (
+                    select tag from order_events a
+                    where a.account_id = f.account_id and a.session_id = f.session_id and a.order_ref = f.order_ref and a.event = 'Accepted'
+                    limit 1) as tag
+                from fills f
+                where account_id = ? and time_nanos between ? and ? and %s and (? or (session_id = ? and order_ref = ?))
+                order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(ON_BOOKS),
+                row -> new Fill(
+                        row.getLong("sequence"),
+                        row.getLong("time_nanos"),
+                        row.getLong("execution_id"),
+                        orderId(row),
+                        Objects.toString(row.getString("tag"), ""),
+                        row.getInt("instrument_id"),
+                        Side.valueOf(row.getString("side")),
+                        Liquidity.valueOf(row.getString("liquidity")),
+                        row.getLong("price"),
+                        row.getLong("quantity"),
+                        row.getLong("open_quantity"),
+                        row.getLong("fee")),
+                accountId,
+                page.fromNanos(),
+                page.throughNanos(),
+                books.kind().name(),
+                books.instrumentId(),
+                order == null,
+                order == null ? 0 : order.sessionId(),
+                order == null ? 0 : order.orderRef(),
+                page.limit(),
+                page.skipped());
+    }
+
+    /** @param assetId 0 for all */
+    public List<Entry> ledger(int assetId, long throughSequence, Page page) throws SQLException {
+        return sql.list(
+                """
+                select * from ledger
+                where account_id = ? and time_nanos between ? and ? and sequence <= ? and ? in (0, asset_id)
+                order by time_nanos desc, sequence desc, execution_id desc nulls first, kind, asset_id desc, amount limit ? offset ?""",
+                row -> new Entry(
+                        row.getLong("sequence"),
+                        row.getLong("time_nanos"),
+                        row.getString("kind"),
+                        row.getInt("asset_id"),
+                        row.getLong("amount"),
+                        row.getInt("instrument_id"),
+                        row.getLong("execution_id")),
+                accountId,
+                page.fromNanos(),
+                page.throughNanos(),
+                throughSequence,
+                assetId,
+                page.limit(),
+                page.skipped());
+    }
+
+    /** By asset, how much the balances have changed between a time and a record. */
+    public Map<Integer, Long> changes(long afterNanos, long throughSequence) throws SQLException {
+        Map<Integer, Long> changes = new HashMap<>();
+        sql.forEach(
+                "select asset_id, sum(amount) from ledger where account_id = ? and time_nanos > ? and sequence <= ? group by asset_id",
+                row -> changes.put(row.getInt(1), row.getLong(2)),
+                accountId,
+                afterNanos,
+                throughSequence);
+        return changes;
+    }
+
+    /** Fills have no index by order, which would slow the writer. So the account's are searched from the order's start to its end. */
+    private void addFills(OrderState order) throws SQLException {
+        String ofOrder =
+                " from fills where account_id = ? and time_nanos between ? and ? and session_id = ? and order_ref = ?";
+        OrderState.Id id = order.id();
+        long endNanos = order.isCancelled()
+                ? order.changedNanos()
+                : sql
+                        .list(
+                                "select time_nanos" + ofOrder + " and open_quantity = 0 order by time_nanos limit 1",
+                                row -> row.getLong(1),
+                                accountId,
+                                order.changedNanos(),
+                                Long.MAX_VALUE,
+                                id.sessionId(),
+                                id.orderRef())
+                        .stream()
+                        .findFirst()
+                        .orElse(Long.MAX_VALUE);
+        sql.forEach(
+                "select max(time_nanos), price, sum(quantity), sum(fee)" + ofOrder + " group by price",
+                row -> order.onFilled(row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4)),
+                accountId,
+                order.acceptedNanos(),
+                endNanos,
+                id.sessionId(),
+                id.orderRef());
+    }
+
+    private static OrderState accepted(OrderState.Id id, ResultSet row) throws SQLException {
+        var terms = new OrderState.Terms(
+                row.getInt("instrument_id"),
+                Side.valueOf(row.getString("side")),
+                OrderType.valueOf(row.getString("order_type")),
+                TimeInForce.valueOf(row.getString("time_in_force")),
+                row.getObject("reduce_only") == null ? null : row.getInt("reduce_only") != 0,
+                TriggerKind.valueOf(Objects.toString(row.getString("trigger_kind"), TriggerKind.None.name())),
+                TriggerSource.valueOf(Objects.toString(row.getString("trigger_source"), TriggerSource.Mark.name())),
+                Objects.toString(row.getString("tag"), ""));
+        return new OrderState(
+                id,
+                terms,
+                row.getLong("time_nanos"),
+                row.getLong("price"),
+                row.getLong("quantity"),
+                row.getLong("trigger_price"));
+    }
+
+    /** Returns whether the event shows that the order never traded. */
+    private static boolean apply(ResultSet row, OrderState order) throws SQLException {
+        long timeNanos = row.getLong("time_nanos");
+        long quantity = row.getLong("quantity");
+        switch (row.getString("event")) {
+            case "Replaced" ->
+                order.onReplaced(timeNanos, row.getLong("price"), quantity, row.getLong("trigger_price"));
+            case "Triggered" -> order.onTriggered(timeNanos, row.getLong("price"), quantity);
+            case "Cancelled" -> order.onCancelled(timeNanos, CancelReason.valueOf(row.getString("cancel_reason")));
+            default -> {}
+        }
+        return order.isCancelled() && quantity == order.quantity();
+    }
+
+    private static OrderState.Id orderId(ResultSet row) throws SQLException {
+        return new OrderState.Id(row.getInt("session_id"), row.getLong("order_ref"));
+    }
+}

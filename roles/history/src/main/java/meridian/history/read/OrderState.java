@@ -1,0 +1,144 @@
+package meridian.history.read;
+
+import java.math.BigInteger;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+
+/** An order as its events so far have left it. What they do not tell is null, or 0 for a time. */
+public final class OrderState {
+    public record Id(int sessionId, long orderRef) {}
+
+    /** @param tag empty for none */
+    public record Terms(
+            int instrumentId,
+            Side side,
+            OrderType type,
+            TimeInForce timeInForce,
+            Boolean isReduceOnly,
+            TriggerKind triggerKind,
+            TriggerSource triggerSource,
+            String tag) {}
+
+    private final Id id;
+    private final Terms terms;
+    private final long acceptedNanos;
+    private long changedNanos;
+    private long price;
+    private long quantity;
+    private long triggerPrice;
+    private long filledQuantity;
+    private BigInteger filledValue = BigInteger.ZERO;
+    private Long fees = 0L;
+    private boolean isWaiting;
+    private boolean isCancelled;
+    private CancelReason cancelReason;
+
+    public OrderState(Id id, Terms terms, long acceptedNanos, long price, long quantity, long triggerPrice) {
+        this.id = id;
+        this.terms = terms;
+        this.acceptedNanos = acceptedNanos;
+        isWaiting = terms.triggerKind() != TriggerKind.None;
+        onReplaced(acceptedNanos, price, quantity, triggerPrice);
+    }
+
+    /** @param newTriggerPrice 0 keeps it */
+    public void onReplaced(long timeNanos, long newPrice, long newQuantity, long newTriggerPrice) {
+        changedNanos = timeNanos;
+        price = newPrice;
+        quantity = newQuantity;
+        triggerPrice = newTriggerPrice == 0 ? triggerPrice : newTriggerPrice;
+    }
+
+    public void onTriggered(long timeNanos, long newPrice, long newQuantity) {
+        isWaiting = false;
+        onReplaced(timeNanos, newPrice, newQuantity, 0);
+    }
+
+    public void onFilled(long timeNanos, long fillPrice, long fillQuantity, long fee) {
+        changedNanos = Math.max(changedNanos, timeNanos);
+        filledQuantity += fillQuantity;
+        if (filledValue != null) {
+            filledValue = filledValue.add(BigInteger.valueOf(fillPrice).multiply(BigInteger.valueOf(fillQuantity)));
+        }
+        if (fees != null) {
+            fees += fee;
+        }
+    }
+
+    /** For fills of which only the totals are known, before any other. */
+    public void onFilledEarlier(long totalQuantity, BigInteger totalValue) {
+        if (totalQuantity != 0) {
+            filledQuantity = totalQuantity;
+            filledValue = totalValue;
+            fees = null;
+        }
+    }
+
+    public void onCancelled(long timeNanos, CancelReason reason) {
+        changedNanos = timeNanos;
+        isCancelled = true;
+        cancelReason = reason;
+    }
+
+    public Id id() {
+        return id;
+    }
+
+    public Terms terms() {
+        return terms;
+    }
+
+    public long acceptedNanos() {
+        return acceptedNanos;
+    }
+
+    public long changedNanos() {
+        return changedNanos;
+    }
+
+    public long price() {
+        return price;
+    }
+
+    /** Its fills included. */
+    public long quantity() {
+        return quantity;
+    }
+
+    public long triggerPrice() {
+        return triggerPrice;
+    }
+
+    public long openQuantity() {
+        return isCancelled ? 0 : quantity - filledQuantity;
+    }
+
+    public long filledQuantity() {
+        return filledQuantity;
+    }
+
+    /** The sum of its fills' prices times their quantities, both in the instrument's units. */
+    public BigInteger filledValue() {
+        return filledValue;
+    }
+
+    public Long fees() {
+        return fees;
+    }
+
+    public boolean isWaiting() {
+        return isWaiting;
+    }
+
+    public boolean isCancelled() {
+        return isCancelled;
+    }
+
+    public CancelReason cancelReason() {
+        return cancelReason;
+    }
+}
