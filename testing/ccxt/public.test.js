@@ -1,35 +1,16 @@
-// The released ccxt against the web server of an example venue. WebTest runs it, and does for it whatever a line "meridian ..." on
-// standard output asks, answering on standard input.
+// The released ccxt reads and watches the markets of an example venue.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
-import { createInterface } from 'node:readline';
-import { setTimeout as sleep } from 'node:timers/promises';
 import ccxt from 'ccxt';
 import WebSocket from 'ws';
+import { eventually, meridian, url } from './venue.js';
 
-const url = process.argv[2];
 const ws = url.replace('http', 'ws');
 const exchange = new ccxt.pro.bybit({
   urls: { api: { public: url, ws: { public: { spot: `${ws}/v5/public/spot`, linear: `${ws}/v5/public/linear` } } } },
   options: { maxRetriesOnFailure: 120, maxRetriesOnFailureDelay: 500 },
 });
 await exchange.loadHttpProxyAgent(); // ccxt needs it for a WebSocket without TLS.
-const answers = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
-
-async function meridian(command) {
-  console.log(`meridian ${command}`);
-  await answers.next();
-}
-
-async function eventually(check) {
-  for (const deadline = Date.now() + 60_000; ; await sleep(100)) {
-    try {
-      return await check();
-    } catch (failure) {
-      if (Date.now() > deadline) throw failure;
-    }
-  }
-}
 
 const levels = (book) => [book.bids, book.asks].map((side) => Array.from(side, (level) => level.slice(0, 2)));
 const brief = (trades) => Array.from(trades, (trade) => [trade.side, trade.price, trade.amount]);
@@ -97,7 +78,7 @@ async function mistakes() {
     assert.match(answer.retMsg, reason);
   }
   const order = await fetch(`${url}/v5/order/create`, { method: 'POST', body: '{}' });
-  assert.match((await order.json()).retMsg, /only the public/);
+  assert.match((await order.json()).retMsg, /needs the headers/);
 
   const socket = new WebSocket(`${ws}/v5/public/spot`);
   await once(socket, 'open');

@@ -1,5 +1,13 @@
 package meridian.operator;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -19,48 +27,115 @@ import meridian.operator.local.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs testing/ccxt/public.test.js against the venue that {@code up} makes. */
+/** Runs the tests in testing/ccxt against the venue that {@code up} makes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WebTest {
     private static final Path SCRIPTS = Path.of("../../testing/ccxt");
     private static final String COMMAND = "meridian ";
     private static final String KILL = "meridian kill ";
+    private static final Pattern SECRET = Pattern.compile("\"(?:secret|password)\" : \"([^\"]+)\"");
+    private static final List<String> SECRETS = new ArrayList<>();
 
-    @Test
-    void theReleasedCcxtReadsAndWatchesSpotAndPerpetuals(@TempDir Path home) throws Exception {
-        String node = Tools.findOrSkip("node", "the web API").getPath();
-        assumeTrue(
-                Files.exists(SCRIPTS.resolve("node_modules")), "it needs 'npm ci' in testing/ccxt, which .ci/run does");
-        Path directory = home.resolve("venue");
-        Process script = null;
-        try {
-            String up = Shell.succeed(directory, "up --base-port 0 --nodes sequencer=1,relay=1,matching=1,risk=1");
-            Matcher address = Pattern.compile("web +(http://\\S+)").matcher(up);
-            assertThat(address.find()).as(up).isTrue();
-            script = new ProcessBuilder(node, SCRIPTS.resolve("public.test.js").toString(), address.group(1))
-                    .redirectErrorStream(true)
-                    .start();
-            CompletableFuture.delayedExecutor(4, TimeUnit.MINUTES).execute(script::destroyForcibly);
+    @TempDir
+    private static Path home;
 
-            List<String> output = obey(script, directory);
+    private static Path directory;
+    private static String node;
+    private static String url;
 
-            assertThat(script.waitFor()).as(String.join("\n", output)).isZero();
-            assertThat(directory.resolve("logs/web.log")).content().doesNotContain("ERROR", "\tat ");
-        } finally {
-            Optional.ofNullable(script).ifPresent(Process::destroyForcibly);
+    @BeforeAll
+    static void up() throws IOException {
+        node = Tools.findOrSkip("node", "the web API").getPath();
+        assumeTrue(Files.exists(SCRIPTS.resolve("node_modules")), "it needs 'npm ci' in testing/ccxt, which .ci/run does");
+        directory = home.resolve("venue");
+        String up = Shell.succeed(directory, "up --base-port 0 --nodes relay=1,matching=1,risk=1");
+        Matcher address = Pattern.compile("web +(http://\\S+)").matcher(up);
+        assertThat(address.find()).as(up).isTrue();
+        url = address.group(1);
+        SECRETS.add(Files.readString(directory.resolve("api-keys.master")).strip());
+    }
+
+    @AfterAll
+    static void down() {
+        if (directory != null) {
             Shell.on(directory, "down --erase");
         }
     }
 
-    private static List<String> obey(Process script, Path directory) throws IOException {
+    @Test
+    @Order(1)
+    void theReleasedCcxtTradesAndWatchesItsAccountOnSpotAndPerpetuals() throws Exception {
+        run("private.test.js");
+        assertThat(SECRETS).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    @Order(2)
+    void nothingIsLostOrDoubledThroughAKilledLeaderFrontEndAndWebServer() throws Exception {
+        try {
+            run("failover.test.js");
+        } finally {
+            Shell.succeed(directory, "up");
+        }
+    }
+
+    /** It leaves no front end running. */
+    @Test
+    @Order(3)
+    void theReleasedCcxtReadsAndWatchesSpotAndPerpetuals() throws Exception {
+        run("public.test.js");
+    }
+
+    private static void run(String name) throws Exception {
+        Process script = new ProcessBuilder(
+                        node, SCRIPTS.resolve(name).toString(), url,
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                        "-cp", System.getProperty("java.class.path"), Main.class.getName(),
+                        "web", "--session=10", "--port=0", "--cluster=" + directory)
+                .redirectErrorStream(true)
+                .start();
+        CompletableFuture.delayedExecutor(4, TimeUnit.MINUTES).execute(() -> end(script));
+        try {
+            String output = String.join("\n", obey(script));
+
+            assertThat(directory.resolve("logs/web.log")).content().doesNotContain("ERROR", "\tat ");
+            assertThat(script.waitFor()).as(output).isZero();
+            assertNoFileHasASecret(directory.resolve("logs"));
+            assertNoFileHasASecret(directory.resolve("history-1"));
+        } finally {
+            end(script);
+        }
+    }
+
+    private static void end(Process script) {
+        if (script.isAlive()) {
+            script.descendants().forEach(ProcessHandle::destroyForcibly);
+            script.destroyForcibly();
+        }
+    }
+
+    private static void assertNoFileHasASecret(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            assertThat(files.filter(Files::isRegularFile))
+                    .isNotEmpty()
+                    .allSatisfy(file -> assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain(SECRETS));
+        }
+    }
+
+    private static List<String> obey(Process script) throws IOException {
         List<String> output = new ArrayList<>();
         try (BufferedReader lines = script.inputReader();
                 LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 output.add(line);
                 if (line.startsWith(KILL)) {
-                    cluster.process(line.substring(KILL.length())).kill();
+                    String name = line.substring(KILL.length());
+                    cluster.process(name.equals("leader") ? cluster.cluster().awaitLeader(Duration.ofMinutes(1)).node().name() : name).kill();
                 } else if (line.startsWith(COMMAND)) {
-                    Shell.succeedInTime(directory, line.substring(COMMAND.length()));
+                    String answer = Shell.succeedInTime(directory, line.substring(COMMAND.length()));
+                    SECRET.matcher(answer).results().forEach(secret -> SECRETS.add(secret.group(1)));
+                    script.outputWriter().append(answer.replace('\n', ' '));
                 } else {
                     continue;
                 }

@@ -1,5 +1,6 @@
 package meridian.client;
 
+import org.agrona.concurrent.UnsafeBuffer;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,8 @@ import org.agrona.DirectBuffer;
  * for order entry without a gap or a repeat, and fails if it cannot. It has no thread: poll its network, and call {@link #doWork}.
  */
 public final class AccountFollower extends SoupReplicaConnection {
-    public record Sent(int sessionId, Response response) {}
+    /** @param message the response in SBE, which fills the buffer */
+    public record Sent(int sessionId, Response response, DirectBuffer message) {}
 
     public interface Listener extends ConnectionListener {
         /** All that the records up to this one have brought since the last call, which may be nothing. The first call says where it begins. */
@@ -73,7 +75,9 @@ public final class AccountFollower extends SoupReplicaConnection {
     @Override
     protected void onMessage(int templateId, DirectBuffer message, int offset, int length) {
         if (sessionOfNext != 0) {
-            unfinished.add(new Sent(sessionOfNext, Responses.decode(numberInSession, message, offset)));
+            byte[] copy = new byte[length];
+            message.getBytes(offset, copy);
+            unfinished.add(new Sent(sessionOfNext, Responses.decode(numberInSession, message, offset), new UnsafeBuffer(copy)));
             sessionOfNext = 0;
         } else if (templateId == ResponseOfDecoder.TEMPLATE_ID) {
             sessionOfNext = origin.wrapAndApplyHeader(message, offset, header).sessionId();

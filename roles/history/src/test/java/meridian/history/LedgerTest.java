@@ -1,5 +1,6 @@
 package meridian.history;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -251,7 +252,7 @@ class LedgerTest {
             AccountHistory history = new AccountHistory(sql, accountId);
             var anyEnding = new AccountHistory.Endings(true, true, true, true);
             for (InstrumentKind kind : List.of(InstrumentKind.Spot, InstrumentKind.Perpetual)) {
-                var books = new AccountHistory.Books(kind, 0);
+                var books = new AccountHistory.Books(select(database, "select instrument_id from instruments where kind = '" + kind + "'").stream().map(Integer::valueOf).collect(Collectors.toSet()));
                 everyPage(page -> history.endedOrders(books, anyEnding, page), OrderState::changedNanos)
                         .forEach(order -> orders.add("%d %d %d %d %d"
                                 .formatted(

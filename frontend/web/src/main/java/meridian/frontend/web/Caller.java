@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import meridian.platform.Allowance;
 
-/** One address's share of the server. */
+/** One address's, or one key's, share of the server. */
 final class Caller {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -19,19 +19,22 @@ final class Caller {
     /** Guarded by {@link Callers}. */
     int connections;
 
+    private final String who;
     private final int requestsPerSecond;
     private final Allowance allowance = new Allowance(BURST_NANOS, System.nanoTime());
     private final AtomicInteger waitingForHistory = new AtomicInteger();
     private CompletableFuture<?> lastForHistory = CompletableFuture.completedFuture(null);
 
-    Caller(int requestsPerSecond) {
+    /** @param who such as "an address" */
+    Caller(String who, int requestsPerSecond) {
+ this.who = who;
         this.requestsPerSecond = requestsPerSecond;
     }
 
     synchronized void admit() {
         if (!allowance.isLeft(System.nanoTime())) {
             throw Refusal.tooMany(
-                    "an address may make " + requestsPerSecond + " requests a second, and fewer large ones");
+                    who + " may make " + requestsPerSecond + " requests a second, and fewer large ones");
         }
         allowance.spend(TimeUnit.SECONDS.toNanos(1) / requestsPerSecond, System.nanoTime());
     }

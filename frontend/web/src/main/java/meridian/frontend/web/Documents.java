@@ -22,6 +22,10 @@ final class Documents {
         return TimeUnit.NANOSECONDS.toMillis(nanos);
     }
 
+    static JsonObject page(Stream<JsonObject> entries, String nextCursor) {
+        return JsonObject.of("list", entries.toList(), "nextPageCursor", nextCursor);
+    }
+
     static String takerSide(MarketHistory.Trade trade) {
         return trade.makerSide() == Side.Buy ? "Sell" : "Buy";
     }

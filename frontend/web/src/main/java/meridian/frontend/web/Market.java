@@ -40,6 +40,19 @@ record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.A
         return Decimals.format(units, listing.quantityDecimals());
     }
 
+    /** @param units a price times a quantity, or a sum of such */
+    String value(BigDecimal units) {
+        return units.movePointLeft(listing.priceDecimals() + listing.quantityDecimals()).stripTrailingZeros().toPlainString();
+    }
+
+    String value(long price, long quantity) {
+        return value(BigDecimal.valueOf(price).multiply(BigDecimal.valueOf(quantity)));
+    }
+
+    BigDecimal unitsOfValue(long atoms) {
+        return BigDecimal.valueOf(atoms, quote.decimals() - listing.priceDecimals() - listing.quantityDecimals());
+    }
+
     String money(long atoms) {
         return Decimals.format(atoms, quote.decimals());
     }

@@ -22,6 +22,8 @@ final class Markets implements Runnable {
 
     private final WebSettings.Login login;
     private volatile Map<String, Market> bySymbol = Map.of();
+    private volatile Map<Integer, Market> byId = Map.of();
+    private volatile ReferenceData listings;
     private volatile long refreshedNanos = System.nanoTime() - STALE_NANOS;
     private volatile long venueMinusLocalNanos;
 
@@ -60,11 +62,61 @@ final class Markets implements Runnable {
 
     Market find(String category, String symbol) {
         requireCurrent();
+        return findAtAnyAge(category, symbol);
+    }
+
+    /** A book keeps its ID and its decimals, so orders can go on while queries are not answered. */
+    Market findAtAnyAge(String category, String symbol) {
+        if (!bySymbol.containsKey(symbol.toUpperCase(Locale.ROOT))) {
+            requireCurrent();
+        }
         Market market = bySymbol.get(symbol.toUpperCase(Locale.ROOT));
         if (market == null || !market.category().equals(category)) {
             throw Refusal.badParameter("there is no such symbol in the category " + category);
         }
         return market;
+    }
+
+    /** The books that a request is about: its symbol's, or else all of its category that have its base coin, if it names one. */
+    Set<Integer> idsFor(Query request) {
+        String category = request.category();
+        if (request.has("symbol")) {
+            return Set.of(findAtAnyAge(category, request.text("symbol")).id());
+        }
+        return reference().instruments().stream()
+                .map(listing -> withId(listing.id()))
+                .filter(market -> market.category().equals(category))
+                .filter(market -> !request.has("baseCoin") || market.baseCoin().equalsIgnoreCase(request.text("baseCoin")))
+                .map(Market::id)
+                .collect(Collectors.toSet());
+    }
+
+    boolean has(int instrumentId) {
+        return byId.containsKey(instrumentId);
+    }
+
+    Market withId(int instrumentId) {
+        return Optional.ofNullable(byId.get(instrumentId)).orElseThrow(Markets::notListedYet);
+    }
+
+    ReferenceData.Asset asset(int assetId) {
+        return reference().asset(assetId).orElseThrow(Markets::notListedYet);
+    }
+
+    ReferenceData.Asset asset(String symbol) {
+        return reference().assets().stream()
+                .filter(asset -> asset.symbol().equalsIgnoreCase(symbol))
+                .findFirst()
+                .orElseThrow(() -> Refusal.badParameter("there is no such currency"));
+    }
+
+    /** However old. */
+    ReferenceData reference() {
+        return Optional.ofNullable(listings).orElseThrow(Markets::notListedYet);
+    }
+
+    private static Refusal notListedYet() {
+        return Refusal.unavailable("this server has yet to learn what is listed");
     }
 
     long venueNanos() {
@@ -83,11 +135,17 @@ final class Markets implements Runnable {
     }
 
     private void refresh(ReferenceData reference) {
-        Map<String, Market> markets = new LinkedHashMap<>();
-        reference.instruments().stream()
-                .map(listing -> Market.of(listing, reference))
-                .forEach(market -> markets.put(market.symbol(), market));
-        bySymbol = markets;
+        Map<String, Market> named = new LinkedHashMap<>();
+        Map<Integer, Market> numbered = new HashMap<>();
+        for (ReferenceData.Instrument listing : reference.instruments()) {
+            Market market = Market.of(listing, reference);
+            numbered.put(market.id(), market);
+            // A delisted book's symbol can be used again.
+            named.merge(market.symbol(), market, (one, other) -> other.listing().status() == InstrumentStatus.Delisted ? one : other);
+        }
+        byId = numbered;
+        listings = reference;
+        bySymbol = named;
         venueMinusLocalNanos = reference.timeNanos() - System.nanoTime();
         refreshedNanos = System.nanoTime();
     }

@@ -10,6 +10,34 @@ record Query(MultiMap parameters) {
 
     private static final List<String> CATEGORIES = List.of("spot", "linear", "inverse", "option");
 
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,18}");
+    private static final Pattern DECIMAL = Pattern.compile("[0-9.]{1,40}([eE][-+]?[0-9]{1,2})?");
+
+    /** @param fields as {@link JsonText} reads them */
+    static Query of(JsonObject fields) {
+        MultiMap parameters = MultiMap.caseInsensitiveMultiMap();
+        fields.getMap().forEach((name, value) -> {
+            if (value instanceof String text) {
+                parameters.add(name, text);
+            } else if (value != null) {
+                throw Refusal.badParameter(name + " must be a string, a number or a flag");
+            }
+        });
+        return new Query(parameters);
+    }
+
+    static String cursorOf(LongStream numbers) {
+        return numbers.mapToObj(Long::toString).collect(Collectors.joining("_"));
+    }
+
+    void allowOnly(Set<String> names) {
+        parameters.forEach((name, value) -> {
+            if (!names.contains(name) && !value.isBlank()) {
+                throw Refusal.badParameter("this venue does not take " + name + " in this request");
+            }
+        });
+    }
+
     boolean has(String name) {
         return parameters.contains(name) && !parameters.get(name).isBlank();
     }
@@ -36,11 +64,52 @@ record Query(MultiMap parameters) {
         return number(name, otherwise, 0, LATEST_MILLIS);
     }
 
-    private long number(String name, long otherwise, long least, long most) {
+    <T> T choice(String name, Map<String, T> meanings, T otherwise) {
+        return has(name) ? choice(name, meanings) : otherwise;
+    }
+
+    <T> T choice(String name, Map<String, T> meanings) {
+        T meaning = meanings.get(text(name));
+        if (meaning == null) {
+            throw Refusal.badParameter(name + " must be " + String.join(" or ", new TreeSet<>(meanings.keySet())));
+        }
+        return meaning;
+    }
+
+    /** A positive decimal as the venue's integer. It is never rounded. */
+    long units(String name, int decimals) {
+        try {
+            long units = DECIMAL.matcher(text(name)).matches() ? Decimals.parse(text(name), decimals) : 0;
+            if (units > 0) {
+                return units;
+            }
+        } catch (IllegalArgumentException e) {
+            throw Refusal.badParameter(name + ": " + e.getMessage());
+        }
+        throw Refusal.badParameter(name + " must be a positive decimal, with a point and without separators");
+    }
+
+    Optional<long[]> cursor(int leastNumbers) {
+        if (!has("cursor")) {
+            return Optional.empty();
+        }
+        Refusal foreign = Refusal.badParameter("cursor must be the nextPageCursor of an answer to this request");
+        try {
+            long[] numbers = Stream.of(text("cursor").split("_", -1)).mapToLong(Long::parseLong).toArray();
+            if (numbers.length < leastNumbers) {
+                throw foreign;
+            }
+            return Optional.of(numbers);
+        } catch (NumberFormatException e) {
+            throw foreign;
+        }
+    }
+
+    long number(String name, long otherwise, long least, long most) {
         if (!has(name)) {
             return otherwise;
         }
-        long number = text(name).matches("[0-9]{1,18}") ? Long.parseLong(text(name)) : -1;
+        long number = WHOLE_NUMBER.matcher(text(name)).matches() ? Long.parseLong(text(name)) : -1;
         if (number < least || number > most) {
             throw Refusal.badParameter(name + " must be a whole number from " + least + " to " + most);
         }

@@ -5,10 +5,15 @@ final class Refusal extends RuntimeException {
     /** Without one the answer is plain text, which ccxt takes for an error that is worth a retry. */
     static final int NO_CODE = 0;
 
+    static final int TOO_MANY = 10_006;
+
+    private static final int UNKNOWN_OUTCOME = 170_007;
+    private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
     private static final long serialVersionUID = 1;
 
     final int httpStatus;
     final int retCode;
+    final transient JsonObject result = new JsonObject();
 
     private Refusal(int httpStatus, int retCode, String reason) {
         super(reason, null, false, false);
@@ -21,11 +26,61 @@ final class Refusal extends RuntimeException {
     }
 
     static Refusal tooMany(String reason) {
-        return new Refusal(429, 10_006, reason);
+        return new Refusal(429, TOO_MANY, reason);
     }
 
     static Refusal unknownPath() {
-        return new Refusal(404, 10_017, "this venue serves only the public market data of the API");
+        return new Refusal(404, 10_017, "this venue does not serve that part of the API");
+    }
+
+    static Refusal tooLarge(int mostBytes) {
+        return new Refusal(413, 10_001, "a body may have " + mostBytes + " bytes");
+    }
+
+    static Refusal outsideWindow(String reason) {
+        return new Refusal(401, 10_002, reason);
+    }
+
+    static Refusal unknownKey(String reason) {
+        return new Refusal(401, 10_003, reason);
+    }
+
+    static Refusal revokedKey() {
+        return unknownKey("the venue does not know this key, or it has been revoked");
+    }
+
+    static Refusal wrongSignature() {
+        return new Refusal(401, 10_004, "the key or the signature is wrong");
+    }
+
+    static Refusal rejected(int retCode, String reason) {
+        return new Refusal(200, retCode, reason);
+    }
+
+    static Refusal notCarriedOut() {
+        return unavailable("the venue could not take this request in time, and has not carried it out; send it again");
+    }
+
+    static Refusal unknownOutcome() {
+        return new Refusal(504, UNKNOWN_OUTCOME, "the outcome is not known; send the request again, with the same orderLinkId");
+    }
+
+    /** Any other failure is this server's own fault, after which nothing can be said of the request. */
+    static Refusal of(Throwable failure) {
+        if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal) {
+            return refusal;
+        }
+        LOG.error("a request has failed", failure);
+        return new Refusal(500, UNKNOWN_OUTCOME, "the server has failed, and the outcome is not known");
+    }
+
+    Refusal with(JsonObject details) {
+        result.mergeIn(details);
+        return this;
+    }
+
+    boolean leavesOutcomeUnknown() {
+        return retCode == UNKNOWN_OUTCOME;
     }
 
     static Refusal unavailable(String reason) {

@@ -11,63 +11,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** One WebSocket. */
-final class Subscriber {
+/** A WebSocket for market data. */
+final class Subscriber extends Conversation {
     private static final int MOST_UNSENT_BYTES = 1 << 20;
     private static final int MOST_TOPICS = 200;
-    private static final short TRY_AGAIN_LATER = 1013;
 
-    private final ServerWebSocket socket;
     private final String category;
     private final Streams streams;
-    private final Caller caller;
     private final Map<String, Topic> topics = new HashMap<>();
-    private boolean isClosing;
 
     Subscriber(ServerWebSocket socket, String category, Streams streams, Caller caller) {
-        this.socket = socket;
+        super(socket, caller, MOST_UNSENT_BYTES);
         this.category = category;
         this.streams = streams;
-        this.caller = caller;
-        socket.setWriteQueueMaxSize(MOST_UNSENT_BYTES);
     }
 
-    void onText(String text) {
-        if (isClosing) {
-            return;
-        }
-        try {
-            caller.admit();
-        } catch (Refusal flood) {
-            close(flood.getMessage());
-            return;
-        }
-        answer(text);
-    }
-
+    @Override
     void onClosed() {
         topics.values().forEach(topic -> topic.subscribers.remove(this));
     }
 
-    void send(String message) {
-        if (isClosing || socket.isClosed()) {
-            return;
-        }
-        if (socket.writeQueueFull()) {
-            close("you read too slowly");
-        } else {
-            socket.writeTextMessage(message);
-        }
-    }
-
-    void close(String reason) {
-        if (!isClosing) {
-            isClosing = true;
-            socket.close(TRY_AGAIN_LATER, reason);
-        }
-    }
-
-    private void answer(String text) {
+    @Override
+    void answer(String text) {
         JsonObject answer = JsonObject.of("success", true, "ret_msg", "");
         List<String> snapshots = new ArrayList<>();
         try {
@@ -78,9 +43,9 @@ final class Subscriber {
             answer.put("op", operation).put("req_id", Objects.toString(request.getValue("req_id"), ""));
             switch (operation) {
                 case "ping" -> answer.put("ret_msg", "pong");
-                case "subscribe" -> snapshots.addAll(subscribe(names(request)));
+                case "subscribe" -> snapshots.addAll(subscribe(topicsOf(request)));
                 case "unsubscribe" ->
-                    names(request).stream()
+                    topicsOf(request).stream()
                             .map(topics::remove)
                             .filter(Objects::nonNull)
                             .forEach(topic -> topic.subscribers.remove(this));
@@ -114,10 +79,4 @@ final class Subscriber {
         return snapshots;
     }
 
-    private static List<String> names(JsonObject request) {
-        if (!(request.getValue("args") instanceof JsonArray names)) {
-            throw Refusal.badParameter("args must be a list of topics");
-        }
-        return names.stream().map(String::valueOf).distinct().toList();
-    }
 }

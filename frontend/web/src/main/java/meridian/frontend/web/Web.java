@@ -10,7 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import meridian.platform.Daemons;
 
-/** Public market data in the shape of Bybit's v5 API. It holds no key of the cluster, and is a client like any other. See docs/web.md. */
+/** The venue in the shape of Bybit's v5 API. It holds no key of the cluster, and is a client like any other. See docs/web.md. */
 public final class Web implements AutoCloseable {
     private static final int HISTORY_THREADS = 4;
     private static final long PAUSE_MILLIS = 1_000;
@@ -18,26 +18,46 @@ public final class Web implements AutoCloseable {
     private final ExecutorService followers = Executors.newCachedThreadPool(new Daemons("web-follower"));
     private final ExecutorService historyThreads =
             Executors.newFixedThreadPool(HISTORY_THREADS, new Daemons("web-history"));
+    private final ExecutorService accountHistoryThreads =
+            Executors.newFixedThreadPool(2 * HISTORY_THREADS, new Daemons("web-account-history"));
+    private final ExecutorService keyThreads = Executors.newCachedThreadPool(new Daemons("web-key"));
     private final Vertx vertx = Vertx.vertx(
             new VertxOptions().setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Endpoints endpoints;
+    private final VenueThread orderThread;
+    private final VenueThread streamThread;
     private final List<WebServer> servers;
 
     public Web(WebSettings settings) {
         Markets markets = new Markets(settings.venue());
-        HistoryAccess history = new HistoryAccess(settings, markets);
+        HistoryAccess history = new HistoryAccess(settings, markets, accountHistoryThreads);
         endpoints = new Endpoints(
                 markets, new LiveBooks(settings.venue(), markets), new Tickers(markets, history), history);
+        orderThread = new VenueThread(settings.venue().networks().get());
+        streamThread = new VenueThread(settings.venue().networks().get());
+        PrivateApi api = privateApi(settings, markets, endpoints.books(), history);
         Callers callers = new Callers(settings);
-        servers = Stream.generate(() -> new WebServer(settings, endpoints, callers, historyThreads))
+        servers = Stream.generate(() -> new WebServer(settings, endpoints, api, callers, historyThreads))
                 .limit(settings.threads())
                 .toList();
     }
 
+    private PrivateApi privateApi(WebSettings settings, Markets markets, LiveBooks books, HistoryAccess history) {
+        List<InetSocketAddress> gateways = settings.venue().orders();
+        KeyQueries queries = new KeyQueries(settings.venue(), markets, keyThreads);
+        AcceptanceTimes accepted = new AcceptanceTimes();
+        return new PrivateApi(
+                new Keyring(settings),
+                new Trading(markets, books, new KeySessions(orderThread, gateways), queries, accepted),
+                new AccountEndpoints(markets, books, history, accepted),
+                queries,
+                new AccountStreams(new AccountStream.Sources(streamThread, gateways, queries, markets, books)));
+    }
+
     /** Returns the port. It answers that it is unavailable until it has heard from the venue. */
     public int start() {
-        List.of(endpoints.markets(), endpoints.books(), endpoints.tickers())
+        List.of(endpoints.markets(), endpoints.books(), endpoints.tickers(), orderThread, streamThread)
                 .forEach(task -> followers.execute(() -> repeat(task)));
         servers.forEach(server -> vertx.deployVerticle(server)
                 .toCompletionStage()

@@ -23,8 +23,6 @@ import org.slf4j.LoggerFactory;
 
 /** One of the threads that serve HTTP, with the connections that it has been dealt. It never blocks. */
 final class WebServer extends VerticleBase {
-    private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
-    private static final Pattern STREAM_PATH = Pattern.compile("/v5/public/(spot|linear)");
     private static final int MOST_MESSAGE_BYTES = 16 << 10;
     private static final int SHARED_FREE_PORT = -1;
     private static final int SILENCE_SECONDS = 60;
@@ -32,13 +30,15 @@ final class WebServer extends VerticleBase {
 
     private final WebSettings settings;
     private final Endpoints endpoints;
+    private final PrivateApi api;
     private final Executor historyThreads;
     private final Streams streams;
     private final Callers callers;
     private final Map<HttpConnection, Caller> connections = new HashMap<>();
     private volatile HttpServer server;
 
-    WebServer(WebSettings settings, Endpoints endpoints, Callers callers, Executor historyThreads) {
+    WebServer(WebSettings settings, Endpoints endpoints, PrivateApi api, Callers callers, Executor historyThreads) {
+ this.api = api;
         this.callers = callers;
         this.settings = settings;
         this.endpoints = endpoints;
@@ -49,7 +49,7 @@ final class WebServer extends VerticleBase {
     @Override
     public Future<?> start() {
         HttpServerOptions options = new HttpServerOptions()
-                .setHttp2ClearTextEnabled(false)
+                .setHttp2ClearTextEnabled(false).setHandle100ContinueAutomatically(true).setMaxInitialLineLength(MOST_MESSAGE_BYTES)
                 .setReadIdleTimeout(SILENCE_SECONDS)
                 .setWriteIdleTimeout(SILENCE_SECONDS)
                 .setMaxWebSocketFrameSize(MOST_MESSAGE_BYTES)
@@ -114,6 +114,10 @@ final class WebServer extends VerticleBase {
             if (request.response().writeQueueFull()) {
                 throw Refusal.tooMany("read your answers before you send more requests");
             }
+            if (request.method().equals(HttpMethod.POST) && PrivateApi.takesPost(request.path())) {
+                readBody(request, caller);
+                return;
+            }
             caller.admit();
             if (!request.method().equals(HttpMethod.GET) || hasBody(request)) {
                 throw Refusal.unknownPath();
@@ -131,21 +135,48 @@ final class WebServer extends VerticleBase {
     }
 
     private void serve(HttpServerRequest request, Caller caller) {
-        Matcher stream = STREAM_PATH.matcher(request.path());
-        if (stream.matches()) {
-            request.toWebSocket()
-                    .onSuccess(socket -> onSocket(
-                            socket, request.connection(), new Subscriber(socket, stream.group(1), streams, caller)));
+        Function<ServerWebSocket, Conversation> conversation = switch (request.path()) {
+            case "/v5/public/spot" -> socket -> new Subscriber(socket, "spot", streams, caller);
+            case "/v5/public/linear" -> socket -> new Subscriber(socket, "linear", streams, caller);
+            case "/v5/private" -> socket -> new AccountSubscriber(socket, caller, api);
+            case "/v5/trade" -> socket -> new TradeConversation(socket, caller, api);
+            default -> null;
+        };
+        if (conversation != null) {
+            request.toWebSocket().onSuccess(socket -> onSocket(socket, request.connection(), conversation.apply(socket)));
             return;
         }
-        Endpoints.Endpoint endpoint = endpoints.at(request.path());
         Query query = queryOf(request);
-        if (endpoint.blocks()) {
-            Future.fromCompletionStage(caller.askHistory(() -> endpoint.answer().apply(query), historyThreads), context)
-                    .onComplete(result -> succeed(request, caller, result), failure -> refuse(request, failure));
-        } else {
-            succeed(request, caller, endpoint.answer().apply(query));
-        }
+        answerLater(request, caller, api.get(request, query).orElseGet(() -> {
+            Endpoints.Endpoint endpoint = endpoints.at(request.path());
+            return endpoint.blocks()
+                    ? caller.askHistory(() -> endpoint.answer().apply(query), historyThreads)
+                    : CompletableFuture.completedFuture(endpoint.answer().apply(query));
+        }));
+    }
+
+    private void readBody(HttpServerRequest request, Caller caller) {
+        Buffer body = Buffer.buffer();
+        request.exceptionHandler(strangers -> {});
+        request.handler(piece -> {
+            if (body.appendBuffer(piece).length() > MOST_MESSAGE_BYTES) {
+                request.handler(rest -> {}).endHandler(null);
+                caller.onAnswered(MOST_MESSAGE_BYTES);
+                refuse(request, Refusal.tooLarge(MOST_MESSAGE_BYTES));
+            }
+        });
+        request.endHandler(ended -> {
+            try {
+                answerLater(request, caller, api.post(request.path(), request.headers(), body.getBytes(), caller));
+            } catch (RuntimeException e) {
+                refuse(request, e);
+            }
+        });
+    }
+
+    private void answerLater(HttpServerRequest request, Caller caller, CompletableFuture<JsonObject> answer) {
+        Future.fromCompletionStage(answer, context)
+                .onComplete(result -> succeed(request, caller, result), failure -> refuse(request, failure));
     }
 
     private static void succeed(HttpServerRequest request, Caller caller, JsonObject result) {
@@ -161,7 +192,7 @@ final class WebServer extends VerticleBase {
         }
     }
 
-    private void onSocket(ServerWebSocket socket, HttpConnection connection, Subscriber subscriber) {
+    private void onSocket(ServerWebSocket socket, HttpConnection connection, Conversation subscriber) {
         socket.textMessageHandler(subscriber::onText);
         socket.binaryMessageHandler(bytes -> subscriber.close("requests are text"));
         socket.exceptionHandler(failure -> subscriber.close("a message may have " + MOST_MESSAGE_BYTES + " bytes"));
@@ -171,23 +202,20 @@ final class WebServer extends VerticleBase {
         });
     }
 
-    /** Anything but a wrong parameter also ends the connection, so that no unread body or flood follows. */
+    /** A status that blames the client also ends the connection, so that no unread body or flood follows. */
     private static void refuse(HttpServerRequest request, Throwable failure) {
-        if (!((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal)) {
-            LOG.error("a request has failed", failure);
-            request.response().setStatusCode(500).end();
-            return;
-        }
+        Refusal refusal = Refusal.of(failure);
+        boolean closes = refusal.httpStatus / 100 == 4;
         request.response().setStatusCode(refusal.httpStatus);
-        if (refusal.httpStatus != 200) {
+        if (closes) {
             request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
         Future<Void> sent = refusal.retCode == Refusal.NO_CODE
                 ? request.response()
                         .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain")
                         .end(refusal.getMessage())
-                : answer(request, refusal.retCode, refusal.getMessage(), new JsonObject());
-        if (refusal.httpStatus != 200) {
+                : answer(request, refusal.retCode, refusal.getMessage(), refusal.result);
+        if (closes) {
             sent.onComplete(done -> request.connection().close());
         }
     }

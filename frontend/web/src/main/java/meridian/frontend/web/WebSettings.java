@@ -11,18 +11,22 @@ import meridian.platform.net.ClientNetwork;
 /**
  * @param venue how this process logs in, like any other client
  * @param identity the certificate and key for HTTPS; empty for plain HTTP
+ * @param masterKey empty for a server of public market data alone
  */
 public record WebSettings(
         InetSocketAddress address,
         Optional<Keys.Identity> identity,
         Login venue,
+        Optional<MasterKey> masterKey,
         Database history,
         long clusterId,
         int threads,
         int requestsPerSecond,
+ int ordersPerSecond,
         int connectionsPerAddress) {
     public record Login(
             Supplier<ClientNetwork> networks,
+List<InetSocketAddress> orders,
             List<InetSocketAddress> feeds,
             List<InetSocketAddress> queries,
             int sessionId,

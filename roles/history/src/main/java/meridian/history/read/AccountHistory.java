@@ -1,5 +1,7 @@
 package meridian.history.read;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,11 +24,12 @@ import meridian.protocol.sbe.TriggerSource;
 
 /** One account's orders, fills and ledger, a page at a time and in the venue's integers. Every statement names the account. */
 public record AccountHistory(Sql sql, int accountId) {
-    private static final String ON_BOOKS =
-            "instrument_id in (select instrument_id from instruments where kind = ? and ? in (0, instrument_id))";
-
-    /** @param instrumentId 0 for all of that kind */
-    public record Books(InstrumentKind kind, int instrumentId) {}
+    public record Books(Set<Integer> instrumentIds) {
+        /** No instrument has the ID 0, which keeps the list from being empty. */
+        private String condition() {
+            return instrumentIds.stream().sorted().map(id -> ", " + id).collect(Collectors.joining("", "instrument_id in (0", ")"));
+        }
+    }
 
     /** Which ended orders are wanted: by how they ended, and by whether they began with a trigger. */
     public record Endings(boolean filled, boolean cancelled, boolean plain, boolean stops) {}
@@ -65,15 +68,13 @@ public record AccountHistory(Sql sql, int accountId) {
                 accountId,
                 page.fromNanos(),
                 page.throughNanos(),
-                books.kind().name(),
-                books.instrumentId(),
                 wanted.plain(),
                 wanted.stops(),
                 page.skipped() + page.limit());
         List<OrderState.Id> ids = sql.list(
-                newest.formatted("fills", "open_quantity = 0", ON_BOOKS)
+                newest.formatted("fills", "open_quantity = 0", books.condition())
                         + " union all "
-                        + newest.formatted("order_events", "event = 'Cancelled'", ON_BOOKS)
+                        + newest.formatted("order_events", "event = 'Cancelled'", books.condition())
                         + " order by 1 desc, 2 desc, 3 desc limit ? offset ?",
                 AccountHistory::orderId,
                 Stream.of(
@@ -115,6 +116,12 @@ public record AccountHistory(Sql sql, int accountId) {
         return Optional.ofNullable(found.order);
     }
 
+    /** 0 if the history lacks it. */
+    public long acceptedNanos(OrderState.Id id) throws SQLException {
+        return sql.list("select time_nanos from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
+                        row -> row.getLong(1), accountId, id.sessionId(), id.orderRef()).stream().findFirst().orElse(0L);
+    }
+
     public Optional<OrderState.Id> newestWithTag(String tag) throws SQLException {
         return sql
                 .list(
@@ -136,7 +143,7 @@ public record AccountHistory(Sql sql, int accountId) {
                     limit 1) as tag
                 from fills f
                 where account_id = ? and time_nanos between ? and ? and %s and (? or (session_id = ? and order_ref = ?))
-                order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(ON_BOOKS),
+                order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(books.condition()),
                 row -> new Fill(
                         row.getLong("sequence"),
                         row.getLong("time_nanos"),
@@ -153,8 +160,6 @@ public record AccountHistory(Sql sql, int accountId) {
                 accountId,
                 page.fromNanos(),
                 page.throughNanos(),
-                books.kind().name(),
-                books.instrumentId(),
                 order == null,
                 order == null ? 0 : order.sessionId(),
                 order == null ? 0 : order.orderRef(),

@@ -1,5 +1,6 @@
 package meridian.history.read;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.OrderType;
@@ -31,7 +32,7 @@ public final class OrderState {
     private long quantity;
     private long triggerPrice;
     private long filledQuantity;
-    private BigInteger filledValue = BigInteger.ZERO;
+    private BigDecimal filledValue = BigDecimal.ZERO;
     private Long fees = 0L;
     private boolean isWaiting;
     private boolean isCancelled;
@@ -61,21 +62,19 @@ public final class OrderState {
     public void onFilled(long timeNanos, long fillPrice, long fillQuantity, long fee) {
         changedNanos = Math.max(changedNanos, timeNanos);
         filledQuantity += fillQuantity;
-        if (filledValue != null) {
-            filledValue = filledValue.add(BigInteger.valueOf(fillPrice).multiply(BigInteger.valueOf(fillQuantity)));
-        }
+filledValue = filledValue.add(BigDecimal.valueOf(fillPrice).multiply(BigDecimal.valueOf(fillQuantity)));
         if (fees != null) {
             fees += fee;
         }
     }
 
-    /** For fills of which only the totals are known, before any other. */
-    public void onFilledEarlier(long totalQuantity, BigInteger totalValue) {
-        if (totalQuantity != 0) {
-            filledQuantity = totalQuantity;
-            filledValue = totalValue;
-            fees = null;
-        }
+    /** In place of all its events so far. The core's report has no fees, and no time of the last change. */
+    public void onReported(boolean waits, long totalQuantity, BigDecimal totalValue) {
+        isWaiting = waits;
+        changedNanos = 0;
+        filledQuantity = totalQuantity;
+        filledValue = totalValue;
+        fees = totalQuantity == 0 ? fees : null;
     }
 
     public void onCancelled(long timeNanos, CancelReason reason) {
@@ -122,7 +121,7 @@ public final class OrderState {
     }
 
     /** The sum of its fills' prices times their quantities, both in the instrument's units. */
-    public BigInteger filledValue() {
+    public BigDecimal filledValue() {
         return filledValue;
     }
 

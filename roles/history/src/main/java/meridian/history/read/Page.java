@@ -10,6 +10,10 @@ import java.util.function.ToLongFunction;
  * @param skipped how many rows with the time {@code throughNanos} were on earlier pages
  */
 public record Page(long fromNanos, long throughNanos, long skipped, int limit) {
+    public Page within(long earliestNanos, long latestNanos) {
+        return new Page(Math.max(fromNanos, earliestNanos), Math.min(throughNanos, latestNanos), skipped, limit);
+    }
+
     /** Empty if these rows were the last. */
     public <T> Optional<Page> after(List<T> rows, ToLongFunction<T> timeNanos) {
         if (rows.size() < limit) {

@@ -1,0 +1,187 @@
+package meridian.frontend.web;
+
+import static meridian.frontend.web.Documents.millis;
+
+/** An account's orders, fills, positions and balances in the API's JSON. What is not known is left out. */
+final class AccountDocuments {
+    private static final int MARGIN_ASSET = 1;
+
+    /** An average has so many more decimals than a price. */
+    private static final int AVERAGE_DECIMALS = 8;
+
+    private AccountDocuments() {}
+
+    static String orderId(int sessionId, long orderRef) {
+        return orderRef == 0 ? "" : sessionId + "-" + orderRef;
+    }
+
+    static JsonObject names(int sessionId, long orderRef, String tag) {
+        return JsonObject.of("orderId", orderId(sessionId, orderRef), "orderLinkId", tag.startsWith(OrderRequests.UNNAMED) ? "" : tag);
+    }
+
+    static OrderState state(OwnOrder report, Market market, long acceptedNanos) {
+        var terms = new OrderState.Terms(
+                report.instrumentId(), report.side(), report.type(), report.timeInForce(), report.reduceOnly(),
+                report.triggerKind(), report.triggerSource(), report.tag());
+        var order = new OrderState(
+                new OrderState.Id(report.sessionId(), report.orderRef()), terms, acceptedNanos, report.price(), report.quantity(), report.triggerPrice());
+        order.onReported(report.status() == OrderStatus.Waiting, report.filledQuantity(), market.unitsOfValue(report.filledValue()));
+        if (report.status() == OrderStatus.Cancelled) {
+            order.onCancelled(0, null);
+        }
+        return order;
+    }
+
+    static JsonObject order(OrderState order, Market market) {
+        OrderState.Terms terms = order.terms();
+        JsonObject document = names(order.id().sessionId(), order.id().orderRef(), terms.tag())
+                .put("category", market.category())
+                .put("symbol", market.symbol())
+                .put("side", terms.side().name())
+                .put("orderStatus", status(order))
+                .put("orderType", terms.type() == null ? null : terms.type().name())
+                .put("timeInForce", terms.timeInForce() == null ? null : timeInForce(terms.timeInForce()))
+                .put("reduceOnly", terms.isReduceOnly())
+                .put("price", terms.type() == OrderType.Market ? null : market.price(order.price()))
+                .put("qty", market.quantity(order.quantity()))
+                .put("leavesQty", market.quantity(order.openQuantity()))
+                .put("cumExecQty", market.quantity(order.filledQuantity()))
+                .put("cumExecValue", market.value(order.filledValue()))
+                .put("avgPrice", average(market, order.filledValue(), order.filledQuantity()))
+                .put("cancelType", order.cancelReason() == null ? null : order.cancelReason().name())
+                .put("createdTime", time(order.acceptedNanos()))
+                .put("updatedTime", time(order.changedNanos()))
+                .put("marketUnit", market.isSpot() ? "baseCoin" : null);
+        if (order.fees() != null) {
+            String fees = market.money(order.fees());
+            document.put("cumExecFee", fees).put("cumFeeDetail", JsonObject.of(market.quote().symbol(), fees));
+        }
+        if (terms.triggerKind() != TriggerKind.None) {
+            boolean rises = (terms.triggerKind() == TriggerKind.Stop) == (terms.side() == Side.Buy);
+            document.put("triggerPrice", market.price(order.triggerPrice()))
+                    .put("triggerDirection", rises ? 1 : 2)
+                    .put("triggerBy", terms.triggerSource() == TriggerSource.Mark ? "MarkPrice" : "LastPrice");
+        }
+        document.getMap().values().removeIf(Objects::isNull);
+        return document;
+    }
+
+    static JsonObject execution(AccountHistory.Fill fill, Market market) {
+        return names(fill.order().sessionId(), fill.order().orderRef(), fill.tag())
+                .put("category", market.category())
+                .put("symbol", market.symbol())
+                .put("side", fill.side().name())
+                .put("execId", Long.toString(fill.executionId()))
+                .put("execType", switch (fill.liquidity()) {
+                    case Liquidation -> "BustTrade";
+                    case Deleveraging -> "AdlTrade";
+                    case Settlement -> "Settle";
+                    default -> "Trade";
+                })
+                .put("isMaker", fill.liquidity() == Liquidity.Maker)
+                .put("execPrice", market.price(fill.price()))
+                .put("execQty", market.quantity(fill.quantity()))
+                .put("execValue", market.value(fill.price(), fill.quantity()))
+                .put("leavesQty", market.quantity(fill.openQuantity()))
+                .put("execFee", market.money(fill.fee()))
+                .put("feeCurrency", market.quote().symbol())
+                .put("feeCoin", market.quote().symbol()) // Without it, ccxt takes a buyer's fee to be in the base coin.
+                .put("execTime", time(fill.timeNanos()))
+                .put("seq", fill.sequence());
+    }
+
+    /** Its size is 0 if the account has none. */
+    static JsonObject position(AccountStatement account, Market market, LiveBooks books) {
+        AccountStatement.Position position = account.positions().stream()
+                .filter(held -> held.instrumentId() == market.id())
+                .findFirst()
+                .orElse(new AccountStatement.Position(market.id(), 0, 0, 0, 0, 0));
+        LiveBook book = books.find(market.id());
+        long markPrice = book == null ? market.listing().markPrice() : book.view(1).markPrice();
+        long size = Math.abs(position.size());
+        return JsonObject.of("category", market.category(), "symbol", market.symbol(), "positionIdx", 0)
+                .put("side", size == 0 ? "" : position.size() > 0 ? "Buy" : "Sell")
+                .put("size", market.quantity(size))
+                .put("avgPrice", average(market, market.unitsOfValue(position.cost()), position.size()))
+                .put("markPrice", market.price(markPrice))
+                .put("positionValue", market.value(markPrice, size))
+                .put("unrealisedPnl", market.money(position.unrealised()))
+                .put("updatedTime", time(account.timeNanos()))
+                .put("seq", account.sequence());
+    }
+
+    static JsonObject wallet(AccountStatement account, Markets markets) {
+        LongFunction<String> margin = atoms -> Decimals.format(atoms, markets.asset(MARGIN_ASSET).decimals());
+        return JsonObject.of("accountType", "UNIFIED")
+                .put("totalMarginBalance", margin.apply(account.equity()))
+                .put("totalInitialMargin", margin.apply(account.initialMargin()))
+                .put("totalMaintenanceMargin", margin.apply(account.maintenanceMargin()))
+                .put("totalAvailableBalance", margin.apply(account.free()))
+                .put("coin", markets.reference().assets().stream().map(asset -> coin(account, asset)).toList());
+    }
+
+    /** @param balance just after the entry */
+    static JsonObject ledgerEntry(AccountHistory.Entry entry, long balance, Markets markets) {
+        ReferenceData.Asset asset = markets.asset(entry.assetId());
+        String id = "%d-%d-%s-%d-%d".formatted(entry.sequence(), entry.executionId(), entry.kind(), entry.assetId(), balance);
+        JsonObject document = JsonObject.of("id", id, "currency", asset.symbol(), "kind", entry.kind())
+                .put("type", switch (entry.kind()) {
+                    case "Trade", "RealisedProfit" -> "TRADE";
+                    case "Fee" -> "Commission";
+                    case "Funding" -> "SETTLEMENT";
+                    case "LiquidationPenalty", "InsurancePayment" -> "LIQUIDATION";
+                    default -> entry.amount() < 0 ? "TRANSFER_OUT" : "TRANSFER_IN";
+                })
+                .put("change", Decimals.format(entry.amount(), asset.decimals()))
+                .put("cashBalance", Decimals.format(balance, asset.decimals()))
+                .put("transactionTime", time(entry.timeNanos()));
+        return entry.executionId() == 0
+                ? document
+                : document.put("symbol", markets.withId(entry.instrumentId()).symbol()).put("tradeId", Long.toString(entry.executionId()));
+    }
+
+    private static JsonObject coin(AccountStatement account, ReferenceData.Asset asset) {
+        AccountStatement.Balance held = account.balances().stream()
+                .filter(balance -> balance.assetId() == asset.id())
+                .findFirst()
+                .orElse(new AccountStatement.Balance(asset.id(), 0, 0));
+        long free = Math.max(0, asset.id() == MARGIN_ASSET ? account.free() : held.balance() - held.holds());
+        return JsonObject.of("coin", asset.symbol())
+                .put("walletBalance", Decimals.format(held.balance(), asset.decimals()))
+                .put("locked", Decimals.format(Math.max(0, held.balance() - free), asset.decimals()))
+                .put("availableToWithdraw", Decimals.format(free, asset.decimals()));
+    }
+
+    private static String status(OrderState order) {
+        if (order.isCancelled()) {
+            return "Cancelled";
+        } else if (order.isWaiting()) {
+            return "Untriggered";
+        } else if (order.openQuantity() == 0) {
+            return "Filled";
+        }
+        return order.filledQuantity() == 0 ? "New" : "PartiallyFilled";
+    }
+
+    private static String timeInForce(TimeInForce life) {
+        return switch (life) {
+            case GoodTillCancel -> "GTC";
+            case ImmediateOrCancel -> "IOC";
+            case FillOrKill -> "FOK";
+            default -> life.name();
+        };
+    }
+
+    private static String average(Market market, BigDecimal value, long quantity) {
+        return quantity == 0
+                ? ""
+                : value.divide(BigDecimal.valueOf(quantity), AVERAGE_DECIMALS, RoundingMode.HALF_EVEN)
+                        .movePointLeft(market.listing().priceDecimals())
+                        .stripTrailingZeros()
+                        .toPlainString();
+    }
+
+    private static String time(long nanos) {
+        return nanos == 0 ? null : Long.toString(millis(nanos));
+    }
+}

@@ -1,0 +1,202 @@
+package meridian.frontend.web;
+
+/** Everything that happens to a key's account, as the API's topics. It ends, and tells its listeners so, rather than go on after a gap. */
+final class AccountStream implements AccountFollower.Listener, Duty {
+    static final String ORDERS = "order";
+    static final String FILLS = "execution";
+    static final String POSITIONS = "position";
+    static final String WALLET = "wallet";
+
+    /** A move to another front end, or an election, takes less. */
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+    private static final int ENTRIES_PER_MESSAGE = 100;
+
+    record Sources(VenueThread thread, List<InetSocketAddress> gateways, KeyQueries queries, Markets markets, LiveBooks books) {}
+
+    /** It is called on the stream's thread. */
+    interface Listener {
+        /** It will hear of all that happens from now on. */
+        void onFollowing();
+
+        boolean wants(String topic);
+
+        void onMessage(String message);
+
+        void onEnded(Refusal reason);
+    }
+
+    private final Key key;
+    private final Sources sources;
+    private final Markets markets;
+    private final Runnable onEnded;
+    private final AccountFollower follower;
+    private final Set<Listener> listeners = new LinkedHashSet<>();
+    private final Queue<AccountFollower.Sent> unpublished = new ArrayDeque<>();
+    private final Set<Integer> changedPositions = new TreeSet<>();
+
+    /** Null until the venue has listed them. */
+    private OpenOrders orders;
+
+    private boolean isAsking;
+    private boolean walletHasChanged;
+    private boolean hasEnded;
+    private long throughSequence;
+    private long heardNanos = System.nanoTime();
+
+    AccountStream(Key key, Sources sources, Runnable onEnded) {
+        this.key = key;
+        this.sources = sources;
+        this.onEnded = onEnded;
+        markets = sources.markets();
+        follower = new AccountFollower(sources.thread().network(), Clock.SYSTEM, sources.gateways(), key.sessionId(), key.password(), this);
+        sources.thread().attend(this);
+    }
+
+    void add(Listener listener) {
+        listeners.add(listener);
+        if (orders != null) {
+            listener.onFollowing();
+        }
+    }
+
+    void remove(Listener listener) {
+        if (listeners.remove(listener) && listeners.isEmpty()) {
+            close();
+        }
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        if (nowNanos - heardNanos > SILENCE_NANOS) {
+            end(Refusal.unavailable("the account's stream has been interrupted"));
+        }
+        publish();
+        return follower.doWork(nowNanos);
+    }
+
+    @Override
+    public void onResponses(List<AccountFollower.Sent> responses, long sequence) {
+        heardNanos = System.nanoTime();
+        throughSequence = sequence;
+        unpublished.addAll(responses);
+        if (orders == null && !isAsking) {
+            ask(venue -> new OpenOrders(venue.openOrders(0, 0), markets), listed -> {
+                orders = listed;
+                publish();
+                listeners.forEach(Listener::onFollowing);
+            });
+        }
+        publish();
+    }
+
+    @Override
+    public void onFailed(String reason) {
+        end(throughSequence == 0 ? Refusal.revokedKey() : Refusal.unavailable(reason));
+    }
+
+    @Override
+    public void close() {
+        if (!hasEnded) {
+            hasEnded = true;
+            listeners.clear();
+            follower.close();
+            sources.thread().remove(this);
+            onEnded.run();
+        }
+    }
+
+    private void end(Refusal reason) {
+        listeners.forEach(listener -> listener.onEnded(reason));
+        close();
+    }
+
+    private void publish() {
+        if (orders == null || hasEnded) {
+            return;
+        }
+        if (!unpublished.isEmpty()) {
+            publishOrdersAndFills();
+        }
+        if (!isAsking && (walletHasChanged || !changedPositions.isEmpty())) {
+            List<Integer> bookIds = List.copyOf(changedPositions);
+            changedPositions.clear();
+            walletHasChanged = false;
+            ask(venue -> venue.account(0), account -> {
+                send(POSITIONS, bookIds.stream().map(id -> AccountDocuments.position(account, markets.withId(id), sources.books())).toList());
+                send(WALLET, isWanted(WALLET) ? List.of(AccountDocuments.wallet(account, markets)) : List.of());
+            });
+        }
+    }
+
+    private void publishOrdersAndFills() {
+        List<JsonObject> changed = new ArrayList<>();
+        List<JsonObject> fills = new ArrayList<>();
+        boolean ordersAreWanted = isWanted(ORDERS);
+        boolean positionsAreWanted = isWanted(POSITIONS);
+        while (!unpublished.isEmpty() && isOfKnownBook(unpublished.element().response())) {
+            AccountFollower.Sent sent = unpublished.remove();
+            key.onTold(sent.response().header());
+            OrderState order = orders.apply(sent);
+            if (order != null && ordersAreWanted) {
+                changed.add(AccountDocuments.order(order, markets.withId(order.terms().instrumentId())));
+            }
+            if (sent.response() instanceof Response.OrderFilled fill) {
+                Market market = markets.withId(fill.instrumentId());
+                fills.add(AccountDocuments.execution(execution(sent.sessionId(), fill, order == null ? "" : order.terms().tag()), market));
+                if (!market.isSpot() && positionsAreWanted) {
+                    changedPositions.add(market.id());
+                }
+            }
+        }
+        walletHasChanged |= isWanted(WALLET);
+        send(FILLS, fills);
+        send(ORDERS, changed);
+        if (!unpublished.isEmpty() && !markets.isCurrent()) {
+            end(Refusal.unavailable("the listings cannot be had just now"));
+        }
+    }
+
+    /** A book can trade up to a second before this server has its listing. */
+    private boolean isOfKnownBook(Response response) {
+        if (response instanceof Response.OrderAccepted order) {
+            return markets.has(order.instrumentId());
+        }
+        return !(response instanceof Response.OrderFilled fill) || markets.has(fill.instrumentId());
+    }
+
+    private static AccountHistory.Fill execution(int sessionId, Response.OrderFilled fill, String tag) {
+        return new AccountHistory.Fill(
+                fill.sequence(), fill.timeNanos(), fill.executionId(), new OrderState.Id(sessionId, fill.orderRef()), tag, fill.instrumentId(),
+                fill.side(), fill.liquidity(), fill.price(), fill.quantity(), fill.openQuantity(), fill.fee());
+    }
+
+    private boolean isWanted(String topic) {
+        return listeners.stream().anyMatch(listener -> listener.wants(topic));
+    }
+
+    private void send(String topic, List<JsonObject> entries) {
+        for (int from = 0; from < entries.size(); from += ENTRIES_PER_MESSAGE) {
+            List<JsonObject> data = entries.subList(from, Math.min(entries.size(), from + ENTRIES_PER_MESSAGE));
+            String message = JsonObject.of("topic", topic, "creationTime", System.currentTimeMillis(), "data", data).encode();
+            listeners.stream().filter(listener -> listener.wants(topic)).forEach(listener -> listener.onMessage(message));
+        }
+    }
+
+    /** The answer reflects every response so far. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private <T> void ask(Function<QueryClient, T> question, Consumer<T> then) {
+        long sequence = throughSequence;
+        isAsking = true;
+        sources.queries()
+                .ask(key, venue -> question.apply(venue.atLeast(sequence)))
+                .thenAcceptAsync(answer -> {
+                    isAsking = false;
+                    then.accept(answer);
+                }, sources.thread())
+                .exceptionallyAsync(failure -> {
+                    end(Refusal.of(failure));
+                    return null;
+                }, sources.thread());
+    }
+}

@@ -1,0 +1,112 @@
+package meridian.frontend.web;
+
+import io.vertx.core.Context;
+
+/** A WebSocket for the private streams. */
+final class AccountSubscriber extends Conversation implements AccountStream.Listener {
+    /** One record can cancel 10,000 orders. */
+    private static final int MOST_UNSENT_BYTES = 8 << 20;
+
+    private static final List<String> TOPICS = List.of(AccountStream.ORDERS, AccountStream.FILLS, AccountStream.POSITIONS, AccountStream.WALLET);
+
+    private final PrivateApi api;
+    private final Context context = Vertx.currentContext();
+    private final Set<String> topics = ConcurrentHashMap.newKeySet();
+
+    /** Null until it has signed. */
+    private Key key;
+
+    /** Until the stream has begun: the answer to its auth, and then those that must not overtake that. */
+    private final List<JsonObject> heldAnswers = new ArrayList<>();
+
+    AccountSubscriber(ServerWebSocket socket, Caller caller, PrivateApi api) {
+        super(socket, caller, MOST_UNSENT_BYTES);
+        this.api = api;
+    }
+
+    @Override
+    void answer(String text) {
+        JsonObject answer = JsonObject.of("success", true, "ret_msg", "");
+        boolean wasSignedIn = key != null;
+        try {
+            JsonObject request = JsonText.object(text.getBytes(StandardCharsets.UTF_8));
+            String operation = String.valueOf(request.getValue("op"));
+            answer.put("op", operation).put("req_id", Objects.toString(request.getValue("req_id"), ""));
+            switch (operation) {
+                case "ping" -> answer.put("ret_msg", "pong");
+                case "auth" -> signIn(request);
+                case "subscribe" -> topics.addAll(permittedTopics(request));
+                case "unsubscribe" -> permittedTopics(request).forEach(topics::remove);
+                default -> throw Refusal.badParameter("op must be auth, subscribe, unsubscribe or ping");
+            }
+        } catch (Refusal refusal) {
+            refuse(answer, refusal);
+        }
+        if (!heldAnswers.isEmpty() || (key != null && !wasSignedIn)) {
+            heldAnswers.add(answer);
+        } else {
+            send(answer.encode());
+        }
+    }
+
+    @Override
+    void onClosed() {
+        if (key != null) {
+            api.streams().leave(key, this);
+        }
+    }
+
+    @Override
+    public void onFollowing() {
+        context.runOnContext(turn -> {
+            heldAnswers.forEach(answer -> send(answer.encode()));
+            heldAnswers.clear();
+        });
+    }
+
+    @Override
+    public boolean wants(String topic) {
+        return topics.contains(topic);
+    }
+
+    @Override
+    public void onMessage(String message) {
+        context.runOnContext(turn -> {
+            if (heldAnswers.isEmpty()) {
+                send(message);
+            }
+        });
+    }
+
+    @Override
+    public void onEnded(Refusal reason) {
+        context.runOnContext(turn -> {
+            if (!heldAnswers.isEmpty() && reason.retCode != Refusal.NO_CODE) {
+                send(refuse(heldAnswers.get(0), reason).encode());
+            }
+            close(reason.getMessage());
+        });
+    }
+
+    private void signIn(JsonObject request) {
+        if (key != null) {
+            throw Refusal.badParameter("a connection signs in once");
+        }
+        key = api.keyring().verify(request);
+        api.streams().join(key, this);
+    }
+
+    private List<String> permittedTopics(JsonObject request) {
+        if (key == null) {
+            throw Refusal.unknownKey("send auth first");
+        }
+        if (!TOPICS.containsAll(topicsOf(request))) {
+            throw Refusal.badParameter("a topic is one of " + String.join(", ", TOPICS));
+        }
+        return topicsOf(request);
+    }
+
+    private static JsonObject refuse(JsonObject answer, Refusal refusal) {
+        return answer.put("success", false).put("ret_code", refusal.retCode).put("ret_msg", refusal.getMessage());
+    }
+}

@@ -1,0 +1,205 @@
+package meridian.frontend.web;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.client.session.Session;
+
+/**
+ * A key's requests on their way through its session, which has one login at a time. So servers that trade for the same key take turns.
+ * One that is displaced logs in again only while it has work. It then reads the responses that it missed, which show for certain which
+ * of its requests executed, and sends the others again under new numbers.
+ */
+final class KeySession implements Duty {
+    /** From a request's arrival. An order that is sequenced later is rejected, and nothing is sent later. */
+    private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1_500);
+
+    private static final long UNKNOWN_NANOS = SECONDS.toNanos(5);
+    private static final long IDLE_NANOS = SECONDS.toNanos(60);
+    private static final int MOST_WAITING = 16_384;
+
+    /** The venue slows a session that logs in twenty times a second, so each server has a quarter of that. */
+    private static final long NANOS_PER_LOGIN = MILLISECONDS.toNanos(200);
+
+    /** Whoever has displaced this server is left alone for up to twice as long. */
+    private static final long LEAST_TURN_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final class Call {
+        final UnsafeBuffer request;
+        final long receivedNanos;
+        final CompletableFuture<Response> outcome;
+        long clientOrderId;
+
+        Call(UnsafeBuffer request, long receivedNanos, CompletableFuture<Response> outcome) {
+            this.request = request;
+            this.receivedNanos = receivedNanos;
+            this.outcome = outcome;
+        }
+    }
+
+    private final Key key;
+    private final ClientNetwork network;
+    private final Clock clock;
+    private final SessionConfig config;
+    private final Runnable onIdle;
+    private final Allowance logins;
+    private final Deque<Call> unsent = new ArrayDeque<>();
+    private final Deque<Call> sent = new ArrayDeque<>();
+
+    /** Null between turns. */
+    private Turn turn;
+
+    /** Whether the newest login among the responses so far was one under which this server sent. */
+    private boolean inOwnEpoch;
+
+    private long nextResponse;
+    private String timeline = "";
+    private long mayLogInNanos;
+    private long usedNanos;
+
+    KeySession(Key key, ClientNetwork network, Clock clock, List<InetSocketAddress> gateways, Runnable onIdle) {
+        this.key = key;
+        this.network = network;
+        this.clock = clock;
+        this.onIdle = onIdle;
+        config = new SessionConfig(gateways, key.sessionId(), key.password()).onTimeline(name -> timeline = name);
+        mayLogInNanos = usedNanos = clock.nanoTime();
+        logins = new Allowance(NANOS_PER_LOGIN, usedNanos);
+    }
+
+    /** The future gets the outcome, be it a rejection, or fails with a {@link Refusal}. */
+    void submit(UnsafeBuffer request, long receivedNanos, CompletableFuture<Response> outcome) {
+        usedNanos = clock.nanoTime();
+        if (unsent.size() + sent.size() >= MOST_WAITING) {
+            outcome.completeExceptionally(Refusal.tooMany("a key may wait for " + MOST_WAITING + " outcomes"));
+        } else {
+            unsent.add(new Call(request, receivedNanos, outcome));
+        }
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        while (!sent.isEmpty() && nowNanos - sent.element().receivedNanos > UNKNOWN_NANOS) {
+            sent.remove().outcome.completeExceptionally(Refusal.unknownOutcome());
+        }
+        while (!unsent.isEmpty() && ((turn != null && turn.isReady) || isLate(unsent.element()))) {
+            send(unsent.remove());
+        }
+        boolean hasWork = !unsent.isEmpty() || !sent.isEmpty();
+        if (!hasWork && nowNanos - usedNanos > IDLE_NANOS) {
+            close();
+            onIdle.run();
+        } else if (!hasWork && turn != null && !turn.isReady) {
+            close(); // It would only displace another server, or send what nobody waits for.
+        } else if (hasWork && turn == null && nowNanos - mayLogInNanos >= 0 && logins.isLeft(nowNanos)) {
+            logins.spend(NANOS_PER_LOGIN, nowNanos);
+            turn = new Turn(sent.isEmpty() ? config : config.resumingFrom(nextResponse, timeline));
+        }
+        return turn == null ? 0 : turn.session.doWork(nowNanos);
+    }
+
+    @Override
+    public void close() {
+        if (turn != null) {
+            Session ending = turn.session;
+            turn.isOver = true;
+            turn = null;
+            ending.close();
+        }
+    }
+
+    private boolean isLate(Call call) {
+        return clock.nanoTime() - call.receivedNanos > DEADLINE_NANOS;
+    }
+
+    private void send(Call call) {
+        UnsafeBuffer request = call.request;
+        if (isLate(call) || !turn.session.hasRoomFor(request, 0, request.capacity())) {
+            call.outcome.completeExceptionally(Refusal.notCarriedOut());
+            return;
+        }
+        if (Envelope.takesDeadline(request, 0, request.capacity())) {
+            Envelope.setDeadline(request, 0, turn.session.observedAt(call.receivedNanos) + DEADLINE_NANOS);
+        }
+        call.clientOrderId = turn.session.send(request, 0, request.capacity());
+        sent.add(call);
+    }
+
+    private void giveWay() {
+        close();
+        mayLogInNanos = clock.nanoTime() + LEAST_TURN_NANOS + ThreadLocalRandom.current().nextLong(LEAST_TURN_NANOS);
+    }
+
+    private static void failAll(Deque<Call> calls, Refusal refusal) {
+        while (!calls.isEmpty()) {
+            calls.remove().outcome.completeExceptionally(refusal);
+        }
+    }
+
+    /** This server's use of the session, through any number of front ends, until another server takes it. */
+    private final class Turn implements SessionListener {
+        final Session session;
+        boolean isReady;
+        boolean isOver;
+        private boolean hasBeenReady;
+
+        Turn(SessionConfig start) {
+            session = new Session(network, clock, start, this);
+        }
+
+        @Override
+        public void onResponse(long number, DirectBuffer message, int offset, int length) {
+            if (isOver) {
+                return;
+            }
+            nextResponse = number + 1;
+            if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
+                inOwnEpoch = false;
+            } else if (inOwnEpoch && !sent.isEmpty() && sent.element().clientOrderId == Envelope.outcomeId(message, offset)) {
+                Response outcome = Responses.decode(number, message, offset);
+                key.onTold(outcome.header());
+                sent.remove().outcome.complete(outcome);
+            }
+        }
+
+        @Override
+        public void onReady(InetSocketAddress gateway) {
+            // Every outcome precedes the next login, so what an earlier turn has left without one never executed.
+            while (!hasBeenReady && !sent.isEmpty()) {
+                unsent.addFirst(sent.removeLast());
+            }
+            inOwnEpoch = isReady = hasBeenReady = true;
+            key.setAdmitted(true);
+            doWork(clock.nanoTime());
+        }
+
+        @Override
+        public void onDisconnected(InetSocketAddress gateway, String reason) {
+            isReady = false;
+        }
+
+        @Override
+        public void onNotice(Notice notice) {
+            if (isOver) {
+                return;
+            }
+            switch (notice.code()) {
+                case REPLACED -> giveWay();
+                case GONE, IN_THE_FUTURE -> failAll(sent, Refusal.unknownOutcome());
+                case NOT_AUTHORIZED -> {
+                    key.setAdmitted(false);
+                    failAll(sent, Refusal.unknownOutcome());
+                    failAll(unsent, Refusal.revokedKey());
+                }
+                default -> {}
+            }
+        }
+
+        @Override
+        public void onFailed(String reason) {
+            if (!isOver) {
+                giveWay();
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package meridian.frontend.web;
+
+/** Checks signatures. It remembers only keys that have signed something, so strangers cannot fill it. For any thread. */
+final class Keyring {
+    static final String TIMESTAMP = "X-BAPI-TIMESTAMP";
+    static final String WINDOW = "X-BAPI-RECV-WINDOW";
+
+    private static final String KEY = "X-BAPI-API-KEY";
+    private static final String SIGNATURE = "X-BAPI-SIGN";
+    private static final long USUAL_WINDOW_MILLIS = 5_000;
+
+    /** Well within the time for which the venue remembers a tag. */
+    private static final long LONGEST_WINDOW_MILLIS = 60_000;
+
+    private static final long MOST_AHEAD_MILLIS = 1_000;
+
+    /** @param signature in small letters */
+    record Signed(Key key, String signature) {}
+
+    private final WebSettings settings;
+    private final Map<ApiKey, Key> known = new ConcurrentHashMap<>();
+
+    Keyring(WebSettings settings) {
+        this.settings = settings;
+    }
+
+    /** @param payload the body of a POST, or the query of a GET */
+    Signed verify(MultiMap headers, byte[] payload) {
+        if (!headers.contains(KEY) || !headers.contains(SIGNATURE) || !headers.contains(TIMESTAMP)) {
+            throw Refusal.unknownKey("this request needs the headers " + KEY + ", " + TIMESTAMP + " and " + SIGNATURE);
+        }
+        String prefix = headers.get(TIMESTAMP) + headers.get(KEY) + Objects.toString(headers.get(WINDOW), "");
+        Signed signed = verify(headers.get(KEY), prefix, payload, headers.get(SIGNATURE));
+        // Nothing separates the window from the payload in what is signed, so digits could be moved from one to the other.
+        if (payload.length > 0 && Character.isDigit(payload[0])) {
+            throw Refusal.badParameter("no parameter begins with a digit");
+        }
+        requireFresh(new Query(headers));
+        return signed;
+    }
+
+    /** For the {@code auth} of a WebSocket, whose arguments are the key, the time at which it expires, and the signature. */
+    Key verify(JsonObject auth) {
+        if (!(auth.getValue("args") instanceof JsonArray args) || args.size() != 3 || !args.stream().allMatch(String.class::isInstance)) {
+            throw Refusal.unknownKey("args must be the key, the time at which the signature expires, and the signature");
+        }
+        Key key = verify(args.getString(0), "GET/realtime" + args.getString(1), new byte[0], args.getString(2)).key();
+        long leftMillis = Query.of(JsonObject.of("expires", args.getString(1))).millis("expires", 0) - System.currentTimeMillis();
+        if (leftMillis <= 0 || leftMillis > LONGEST_WINDOW_MILLIS) {
+            throw Refusal.outsideWindow("the signature must expire within the next " + LONGEST_WINDOW_MILLIS + " ms");
+        }
+        return key;
+    }
+
+    static void requireFresh(Query headers) {
+        long windowMillis = headers.number(WINDOW, USUAL_WINDOW_MILLIS, 1, LONGEST_WINDOW_MILLIS);
+        long nowMillis = System.currentTimeMillis();
+        long ageMillis = nowMillis - headers.millis(TIMESTAMP, 0);
+        if (ageMillis > windowMillis || ageMillis < -MOST_AHEAD_MILLIS) {
+            throw Refusal.outsideWindow("the timestamp must be from " + windowMillis + " ms before the server's time, which is "
+                    + nowMillis + ", to " + MOST_AHEAD_MILLIS + " ms after it");
+        }
+    }
+
+    private Signed verify(String keyText, String prefix, byte[] payload, String signature) {
+        MasterKey master = settings.masterKey().orElseThrow(() -> Refusal.unknownKey("this server takes no API keys"));
+        ApiKey name;
+        try {
+            name = ApiKey.parse(keyText);
+        } catch (IllegalArgumentException e) {
+            throw Refusal.unknownKey(e.getMessage());
+        }
+        Key key = Objects.requireNonNullElseGet(known.get(name), () -> new Key(name, master, settings.ordersPerSecond()));
+        String digits = signature.toLowerCase(Locale.ROOT);
+        if (!key.hasSigned(prefix, payload, digits)) {
+            throw Refusal.wrongSignature();
+        }
+        return new Signed(known.computeIfAbsent(name, first -> key), digits);
+    }
+}

@@ -1,0 +1,72 @@
+package meridian.frontend.web;
+
+/** An account's open orders, kept up to date from its responses, which say only what has changed. */
+final class OpenOrders {
+    /** A quote's reference is beyond this. It is changed without a response, so it cannot be followed. */
+    private static final long HIGHEST_ORDER_REF = 100_000_000_000_000L;
+
+    /** @param sequence that of the last record that a report has reflected */
+    private record Open(OrderState state, long sequence) {}
+
+    private final Map<OrderState.Id, Open> orders = new HashMap<>();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+    /** The responses must begin no later than the first of the reports. */
+    OpenOrders(List<OwnOrder> reports, Markets markets) {
+        for (OwnOrder report : reports) {
+            if (report.orderRef() < HIGHEST_ORDER_REF) {
+                OrderState order = AccountDocuments.state(report, markets.withId(report.instrumentId()), 0);
+                orders.put(order.id(), new Open(order, report.sequence()));
+            }
+        }
+    }
+
+    /** Returns the order that it has changed, or null. */
+    OrderState apply(AccountFollower.Sent sent) {
+        Response response = sent.response();
+        long timeNanos = response.timeNanos();
+        if (response instanceof Response.OrderAccepted accepted) {
+            OrderState order = accepted(sent, accepted);
+            orders.put(order.id(), new Open(order, 0));
+            return order;
+        } else if (response instanceof Response.OrderFilled fill) {
+            return change(sent, fill.orderRef(), order -> order.onFilled(timeNanos, fill.price(), fill.quantity(), fill.fee()));
+        } else if (response instanceof Response.OrderCancelled cancel) {
+            return change(sent, cancel.orderRef(), order -> order.onCancelled(timeNanos, cancel.reason()));
+        } else if (response instanceof Response.OrderTriggered stop) {
+            return change(sent, stop.orderRef(), order -> order.onTriggered(timeNanos, stop.price(), stop.quantity()));
+        } else if (response instanceof Response.OrderReplaced replace) {
+            long triggerPrice = Envelope.templateId(sent.message(), 0) == StopReplacedDecoder.TEMPLATE_ID
+                    ? new StopReplacedDecoder().wrapAndApplyHeader(sent.message(), 0, header).triggerPrice()
+                    : 0;
+            return change(sent, replace.orderRef(), order -> order.onReplaced(timeNanos, replace.price(), replace.quantity(), triggerPrice));
+        }
+        return null;
+    }
+
+    private OrderState change(AccountFollower.Sent sent, long orderRef, Consumer<OrderState> change) {
+        OrderState.Id id = new OrderState.Id(sent.sessionId(), orderRef);
+        Open open = orders.get(id);
+        if (open == null || open.sequence() >= sent.response().sequence()) {
+            return null;
+        }
+        change.accept(open.state());
+        if (open.state().openQuantity() == 0) {
+            orders.remove(id);
+        }
+        return open.state();
+    }
+
+    private OrderState accepted(AccountFollower.Sent sent, Response.OrderAccepted order) {
+        OrderState.Terms terms = new OrderState.Terms(order.instrumentId(), order.side(), null, null, null, TriggerKind.None, TriggerSource.Mark, "");
+        long triggerPrice = 0;
+        if (Envelope.templateId(sent.message(), 0) == ExtendedOrderAcceptedDecoder.TEMPLATE_ID) {
+            var fields = new ExtendedOrderAcceptedDecoder().wrapAndApplyHeader(sent.message(), 0, header);
+            triggerPrice = fields.triggerPrice();
+            terms = new OrderState.Terms(
+                    order.instrumentId(), order.side(), fields.orderType(), fields.timeInForce(), fields.reduceOnly() == Flag.Yes,
+                    fields.triggerKind(), fields.triggerSource(), fields.tag());
+        }
+        return new OrderState(new OrderState.Id(sent.sessionId(), order.orderRef()), terms, order.timeNanos(), order.price(), order.quantity(), triggerPrice);
+    }
+}

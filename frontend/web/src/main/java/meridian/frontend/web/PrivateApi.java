@@ -1,0 +1,34 @@
+package meridian.frontend.web;
+
+/** The signed requests of the REST API, and what the private WebSockets need. */
+record PrivateApi(Keyring keyring, Trading trading, AccountEndpoints accounts, KeyQueries queries, AccountStreams streams) {
+    private static final String ORDER_PATH = "/v5/order/";
+
+    static boolean takesPost(String path) {
+        return path.startsWith(ORDER_PATH) && Trading.OPERATIONS.contains(path.substring(ORDER_PATH.length()));
+    }
+
+    CompletableFuture<JsonObject> post(String path, MultiMap headers, byte[] body, Caller address) {
+        long receivedNanos = System.nanoTime();
+        Keyring.Signed signed;
+        try {
+            signed = keyring.verify(headers, body);
+        } catch (Refusal refusal) {
+            address.admit();
+            throw refusal;
+        }
+        signed.key().payer(address).admit();
+        return trading.carryOut(
+                path.substring(ORDER_PATH.length()),
+                new Trading.Instruction(signed.key(), Query.of(JsonText.object(body)), signed.signature(), receivedNanos));
+    }
+
+    /** Empty if the path is no private one. */
+    Optional<CompletableFuture<JsonObject>> get(HttpServerRequest request, Query query) {
+        return accounts.at(request.path()).map(endpoint -> {
+            byte[] signedQuery = Objects.toString(request.query(), "").getBytes(StandardCharsets.ISO_8859_1);
+            Key key = keyring.verify(request.headers(), signedQuery).key();
+            return queries.ask(key, venue -> endpoint.answer(key, query, venue));
+        });
+    }
+}

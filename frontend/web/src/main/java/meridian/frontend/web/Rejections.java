@@ -1,0 +1,37 @@
+package meridian.frontend.web;
+
+/** The venue's rejections under the API's codes. */
+final class Rejections {
+    private Rejections() {}
+
+    static Refusal noSuchOrder() {
+        return Refusal.rejected(110_001, "the account has no such open order on this book");
+    }
+
+    /** Those that come before the venue looks at the tag say nothing about an earlier copy, so none of them reads as a wrong order. */
+    static Refusal of(Response.Rejected rejection, RejectionText notation) {
+        String text = notation.of(rejection);
+        return switch (rejection.reason()) {
+            case DeadlinePassed, Overloaded, LoginEnded, CancelUnfinished, RejectedByOperator -> Refusal.notCarriedOut();
+            case RateLimit -> Refusal.rejected(10_006, text);
+            case SessionDisabled -> Refusal.revokedKey();
+            case NotPermitted -> Refusal.rejected(10_005, "this key may only read");
+            case AccountBlocked -> Refusal.rejected(10_008, text);
+            case UnknownOrder -> noSuchOrder();
+            case DuplicateTag -> {
+                String orderId = AccountDocuments.orderId((int) rejection.allowed(), rejection.actual());
+                yield Refusal.rejected(110_072, "this orderLinkId, or this very request, has already made the order " + orderId)
+                        .with(JsonObject.of("orderId", orderId));
+            }
+            case InsufficientFunds -> Refusal.rejected(170_131, text);
+            case InsufficientMargin -> Refusal.rejected(110_007, text);
+            case InvalidPrice, OutsidePriceBand, InvalidTriggerPrice -> Refusal.rejected(110_003, text);
+            case WouldNotReduce -> Refusal.rejected(110_017, text);
+            case TooManyOpenOrders -> Refusal.rejected(110_020, text);
+            case TooManyStops -> Refusal.rejected(110_009, text);
+            case WouldTrigger -> Refusal.rejected(110_092, text);
+            case NotionalTooSmall -> Refusal.rejected(110_094, text);
+            default -> Refusal.rejected(170_210, text);
+        };
+    }
+}

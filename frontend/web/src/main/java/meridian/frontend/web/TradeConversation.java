@@ -1,0 +1,73 @@
+package meridian.frontend.web;
+
+import io.vertx.core.Context;
+
+/** A WebSocket that takes orders. It signs once, and each request then carries only its time. */
+final class TradeConversation extends Conversation {
+    private static final int MOST_UNSENT_BYTES = 4 << 20;
+    private static final String ORDER = "order.";
+
+    private final PrivateApi api;
+    private final Context context = Vertx.currentContext();
+
+    /** Null until it has signed. */
+    private Key key;
+
+    TradeConversation(ServerWebSocket socket, Caller caller, PrivateApi api) {
+        super(socket, caller, MOST_UNSENT_BYTES);
+        this.api = api;
+    }
+
+    @Override
+    Caller payer() {
+        return key == null ? caller : key.payer(caller);
+    }
+
+    @Override
+    void answer(String text) {
+        JsonObject answer = new JsonObject();
+        Future<JsonObject> result;
+        try {
+            JsonObject request = JsonText.object(text.getBytes(StandardCharsets.UTF_8));
+            String operation = String.valueOf(request.getValue("op"));
+            answer.put("op", operation.equals("ping") ? "pong" : operation).put("reqId", Objects.toString(request.getValue("reqId"), ""));
+            result = Future.fromCompletionStage(carryOut(operation, request), context);
+        } catch (Refusal refusal) {
+            result = Future.failedFuture(refusal);
+        }
+        result.onComplete(
+                data -> send(answer.put("retCode", 0).put("retMsg", "OK").put("data", data).encode()),
+                failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    // Here there is no status 503, and only this code has ccxt treat an error as one that passes.
+                    int retCode = refusal.retCode == Refusal.NO_CODE ? Refusal.TOO_MANY : refusal.retCode;
+                    send(answer.put("retCode", retCode).put("retMsg", refusal.getMessage()).put("data", refusal.result).encode());
+                });
+    }
+
+    @Override
+    void onClosed() {}
+
+    private CompletableFuture<JsonObject> carryOut(String operation, JsonObject request) {
+        long receivedNanos = System.nanoTime();
+        switch (operation) {
+            case "ping" -> {}
+            case "auth" -> key = api.keyring().verify(request);
+            case "order.create", "order.amend", "order.cancel" -> {
+                if (key == null) {
+                    throw Refusal.unknownKey("send auth first");
+                }
+                if (!(request.getValue("header") instanceof JsonObject header)
+                        || !(request.getValue("args") instanceof JsonArray args)
+                        || args.size() != 1
+                        || !(args.getValue(0) instanceof JsonObject fields)) {
+                    throw Refusal.badParameter("a request has a header, and args with one object");
+                }
+                Keyring.requireFresh(Query.of(header));
+                return api.trading().carryOut(operation.substring(ORDER.length()), new Trading.Instruction(key, Query.of(fields), "", receivedNanos));
+            }
+            default -> throw Refusal.badParameter("op must be auth, order.create, order.amend, order.cancel or ping");
+        }
+        return CompletableFuture.completedFuture(new JsonObject());
+    }
+}

@@ -1,0 +1,128 @@
+package meridian.frontend.web;
+
+import meridian.client.OrderName;
+
+/** The requests that change an account's orders. Nothing here blocks. */
+record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQueries queries, AcceptanceTimes accepted) {
+    static final Set<String> OPERATIONS = Set.of("create", "amend", "cancel", "cancel-all");
+
+    /** Cancelling everything must work while queries do not. */
+    private static final long LISTING_MILLIS = 300;
+
+    private static final int MOST_LISTED = 500;
+
+    /**
+     * @param signature empty if the request has none of its own
+     * @param receivedNanos from before its timestamp was checked
+     */
+    record Instruction(Key key, Query fields, String signature, long receivedNanos) {}
+
+    CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction) {
+        Query fields = instruction.fields();
+        if (operation.equals("cancel-all")) {
+            return cancelAll(instruction);
+        }
+        Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
+        if (operation.equals("create")) {
+            String tag = OrderRequests.tag(fields, instruction.signature());
+            return send(instruction, OrderRequests.create(fields, market, tag, () -> lastPrice(market)), market, tag);
+        }
+        OrderName order = OrderRequests.name(fields).orElseThrow(() -> Refusal.badParameter("give orderId or orderLinkId"));
+        UnsafeBuffer request = operation.equals("amend") ? OrderRequests.amend(fields, market, order) : OrderRequests.cancel(fields, market, order);
+        return send(instruction, request, market, order.tag());
+    }
+
+    private long lastPrice(Market market) {
+        long lastPrice = books.of(market).view(1).lastPrice();
+        return lastPrice != 0 ? lastPrice : market.listing().referencePrice();
+    }
+
+    private CompletableFuture<Response> send(Instruction instruction, UnsafeBuffer request) {
+        return sessions.send(instruction.key(), request, instruction.receivedNanos());
+    }
+
+    private CompletableFuture<JsonObject> send(Instruction instruction, UnsafeBuffer request, Market market, String tag) {
+        int sessionId = instruction.key().sessionId();
+        return send(instruction, request).thenApply(outcome -> {
+            if (outcome instanceof Response.OrderAccepted order) {
+                accepted.add(order.header());
+                return AccountDocuments.names(sessionId, order.orderRef(), tag);
+            } else if (outcome instanceof Response.OrderReplaced order) {
+                return AccountDocuments.names(sessionId, order.orderRef(), tag);
+            } else if (outcome instanceof Response.OrderCancelled order) {
+                return AccountDocuments.names(sessionId, order.orderRef(), tag);
+            } else if (outcome instanceof Response.DoneForOrder order) {
+                return AccountDocuments.names(order.sessionId(), order.orderRef(), tag);
+            } else if (outcome instanceof Response.Rejected rejection) {
+                throw Rejections.of(rejection, notation(instruction.fields(), market, rejection));
+            }
+            throw Refusal.unknownOutcome();
+        });
+    }
+
+    /** An amendment does not name its side, and so not the asset of which it lacks some. */
+    private RejectionText notation(Query fields, Market market, Response.Rejected rejection) {
+        if (!fields.has("side") && rejection.reason() == RejectReason.InsufficientFunds) {
+            return RejectionText.IN_UNITS;
+        }
+        return RejectionText.forOrder(markets.reference(), market.id(), fields.has("side") ? Side.valueOf(fields.text("side")) : Side.Buy);
+    }
+
+    /** Orders are cancelled one by one, so that the answer names none that was filled instead. A mass cancel then takes any others. */
+    private CompletableFuture<JsonObject> cancelAll(Instruction instruction) {
+        instruction.fields().allowOnly(OrderRequests.CANCEL_ALL_FIELDS);
+        Set<Integer> bookIds = markets.idsFor(instruction.fields());
+        OrderFilter filter = OrderFilter.of(instruction.fields());
+        Function<QueryClient, List<OwnOrder>> listing = venue -> AccountEndpoints.openOrders(venue, bookIds, filter);
+        if (!filter.equals(OrderFilter.ALL)) {
+            // A cancel of nothing gives the list a record to reflect, which is later than any order that has been acknowledged.
+            return send(instruction, OrderRequests.cancel(0, OrderName.of(instruction.key().sessionId(), 0)))
+                    .thenCompose(outcome -> queries.ask(instruction.key(), listing))
+                    .thenCompose(orders -> cancel(instruction, orders, Set.of()));
+        }
+        return queries.ask(instruction.key(), listing)
+                .completeOnTimeout(List.of(), LISTING_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(unanswered -> List.of())
+                .thenCompose(orders -> cancel(instruction, orders.stream().limit(MOST_LISTED).toList(), bookIds));
+    }
+
+    private CompletableFuture<JsonObject> cancel(Instruction instruction, List<OwnOrder> orders, Set<Integer> wholeBooks) {
+        List<CompletableFuture<Boolean>> cancels = Stream.concat(
+                        orders.stream().map(order -> OrderRequests.cancel(order.instrumentId(), order.name())),
+                        wholeBooks.stream().map(OrderRequests::cancelAll))
+                .map(request -> send(instruction, request).thenApply(Trading::hasCancelled))
+                .toList();
+        return CompletableFuture.allOf(cancels.toArray(CompletableFuture<?>[]::new)).handle((all, failure) -> {
+            if (failure != null) {
+                throw worstOf(cancels);
+            }
+            List<JsonObject> names = IntStream.range(0, orders.size())
+                    .filter(index -> cancels.get(index).join())
+                    .mapToObj(orders::get)
+                    .map(order -> AccountDocuments.names(order.sessionId(), order.orderRef(), order.tag()))
+                    .toList();
+            return JsonObject.of("list", names, "success", "1");
+        });
+    }
+
+    /** A refusal would say that nothing was cancelled, so it stands only if every part has had one. */
+    private static Refusal worstOf(List<CompletableFuture<Boolean>> cancels) {
+        List<Refusal> refusals = cancels.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(cancel -> cancel.handle((done, failure) -> Refusal.of(failure)).join())
+                .toList();
+        boolean didNothing = refusals.size() == cancels.size() && refusals.stream().noneMatch(Refusal::leavesOutcomeUnknown);
+        return didNothing ? refusals.get(0) : Refusal.unknownOutcome();
+    }
+
+    /** A cancel is over the rate limit, or blocked, only if it finds nothing to cancel. */
+    private static boolean hasCancelled(Response outcome) {
+        if (!(outcome instanceof Response.Rejected rejection)) {
+            return true;
+        }
+        return switch (rejection.reason()) {
+            case UnknownOrder, RateLimit, AccountBlocked -> false;
+            default -> throw Rejections.of(rejection, RejectionText.IN_UNITS);
+        };
+    }
+}
