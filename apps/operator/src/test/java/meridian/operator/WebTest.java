@@ -1,30 +1,29 @@
 package meridian.operator;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import java.time.Duration;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the tests in testing/ccxt against the venue that {@code up} makes. */
@@ -46,7 +45,8 @@ class WebTest {
     @BeforeAll
     static void up() throws IOException {
         node = Tools.findOrSkip("node", "the web API").getPath();
-        assumeTrue(Files.exists(SCRIPTS.resolve("node_modules")), "it needs 'npm ci' in testing/ccxt, which .ci/run does");
+        assumeTrue(
+                Files.exists(SCRIPTS.resolve("node_modules")), "it needs 'npm ci' in testing/ccxt, which .ci/run does");
         directory = home.resolve("venue");
         String up = Shell.succeed(directory, "up --base-port 0 --nodes relay=1,matching=1,risk=1");
         Matcher address = Pattern.compile("web +(http://\\S+)").matcher(up);
@@ -88,11 +88,18 @@ class WebTest {
 
     private static void run(String name) throws Exception {
         Process script = new ProcessBuilder(
-                        node, SCRIPTS.resolve(name).toString(), url,
+                        node,
+                        SCRIPTS.resolve(name).toString(),
+                        url,
                         ProcessHandle.current().info().command().orElseThrow(),
                         "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                        "-cp", System.getProperty("java.class.path"), Main.class.getName(),
-                        "web", "--session=10", "--port=0", "--cluster=" + directory)
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "web",
+                        "--session=10",
+                        "--port=0",
+                        "--cluster=" + directory)
                 .redirectErrorStream(true)
                 .start();
         CompletableFuture.delayedExecutor(4, TimeUnit.MINUTES).execute(() -> end(script));
@@ -119,7 +126,9 @@ class WebTest {
         try (Stream<Path> files = Files.list(folder)) {
             assertThat(files.filter(Files::isRegularFile))
                     .isNotEmpty()
-                    .allSatisfy(file -> assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain(SECRETS));
+                    .allSatisfy(file -> assertThat(file)
+                            .content(StandardCharsets.ISO_8859_1)
+                            .doesNotContain(SECRETS));
         }
     }
 
@@ -131,7 +140,14 @@ class WebTest {
                 output.add(line);
                 if (line.startsWith(KILL)) {
                     String name = line.substring(KILL.length());
-                    cluster.process(name.equals("leader") ? cluster.cluster().awaitLeader(Duration.ofMinutes(1)).node().name() : name).kill();
+                    cluster.process(
+                                    name.equals("leader")
+                                            ? cluster.cluster()
+                                                    .awaitLeader(Duration.ofMinutes(1))
+                                                    .node()
+                                                    .name()
+                                            : name)
+                            .kill();
                 } else if (line.startsWith(COMMAND)) {
                     String answer = Shell.succeedInTime(directory, line.substring(COMMAND.length()));
                     SECRET.matcher(answer).results().forEach(secret -> SECRETS.add(secret.group(1)));

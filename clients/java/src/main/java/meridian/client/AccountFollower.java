@@ -1,6 +1,5 @@
 package meridian.client;
 
-import org.agrona.concurrent.UnsafeBuffer;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import meridian.protocol.sbe.ResponseOfDecoder;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Follows what every session of an account is sent, in the venue's order, and disturbs none of them. It moves between the front ends
@@ -77,7 +77,8 @@ public final class AccountFollower extends SoupReplicaConnection {
         if (sessionOfNext != 0) {
             byte[] copy = new byte[length];
             message.getBytes(offset, copy);
-            unfinished.add(new Sent(sessionOfNext, Responses.decode(numberInSession, message, offset), new UnsafeBuffer(copy)));
+            unfinished.add(new Sent(
+                    sessionOfNext, Responses.decode(numberInSession, message, offset), new UnsafeBuffer(copy)));
             sessionOfNext = 0;
         } else if (templateId == ResponseOfDecoder.TEMPLATE_ID) {
             sessionOfNext = origin.wrapAndApplyHeader(message, offset, header).sessionId();

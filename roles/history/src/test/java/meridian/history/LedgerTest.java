@@ -1,6 +1,5 @@
 package meridian.history;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import meridian.core.Core;
 import meridian.history.read.AccountHistory;
 import meridian.history.read.Fills;
@@ -252,7 +252,10 @@ class LedgerTest {
             AccountHistory history = new AccountHistory(sql, accountId);
             var anyEnding = new AccountHistory.Endings(true, true, true, true);
             for (InstrumentKind kind : List.of(InstrumentKind.Spot, InstrumentKind.Perpetual)) {
-                var books = new AccountHistory.Books(select(database, "select instrument_id from instruments where kind = '" + kind + "'").stream().map(Integer::valueOf).collect(Collectors.toSet()));
+                var books = new AccountHistory.Books(
+                        select(database, "select instrument_id from instruments where kind = '" + kind + "'").stream()
+                                .map(Integer::valueOf)
+                                .collect(Collectors.toSet()));
                 everyPage(page -> history.endedOrders(books, anyEnding, page), OrderState::changedNanos)
                         .forEach(order -> orders.add("%d %d %d %d %d"
                                 .formatted(

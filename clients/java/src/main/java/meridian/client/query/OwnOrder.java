@@ -1,5 +1,6 @@
 package meridian.client.query;
 
+import java.util.List;
 import meridian.client.OrderName;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.OrderReportDecoder;
@@ -16,6 +17,7 @@ import meridian.protocol.sbe.TriggerSource;
  * @param quantity the total, of which some may have been filled or cancelled
  * @param filledValue in quote atoms
  * @param tag empty if it has none
+ * @param sequence it stood so just after this record
  */
 public record OwnOrder(
         long orderId,
@@ -38,8 +40,13 @@ public record OwnOrder(
         long triggerPrice,
         long pairedWith,
         long expiresAt,
-        String tag) {
-    static OwnOrder of(OrderReportDecoder report) {
+        String tag,
+        long sequence) {
+    static List<OwnOrder> allOf(Replies replies) {
+        return replies.all(new OrderReportDecoder(), report -> of(report, replies.sequence()));
+    }
+
+    private static OwnOrder of(OrderReportDecoder report, long sequence) {
         return new OwnOrder(
                 report.orderId(),
                 report.sessionId(),
@@ -61,7 +68,8 @@ public record OwnOrder(
                 report.triggerPrice(),
                 report.pairedWith(),
                 report.expiresAt(),
-                report.tag());
+                report.tag(),
+                sequence);
     }
 
     public OrderName name() {

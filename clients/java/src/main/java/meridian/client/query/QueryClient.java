@@ -19,7 +19,6 @@ import meridian.protocol.sbe.AccountQueryEncoder;
 import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.OrderQueryEncoder;
-import meridian.protocol.sbe.OrderReportDecoder;
 import meridian.protocol.sbe.OrdersQueryEncoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
@@ -94,6 +93,11 @@ public final class QueryClient extends SoupReplicaConnection {
         return this;
     }
 
+    /** Whether it has given up, because the password is wrong or the session is disabled. */
+    public boolean isRefused() {
+        return lastFailure.isFinal;
+    }
+
     /** @param accountId 0 for the session's own */
     public AccountStatement account(int accountId) {
         return AccountStatement.of(ask(() -> request(new AccountQueryEncoder())
@@ -132,33 +136,31 @@ public final class QueryClient extends SoupReplicaConnection {
     }
 
     private List<OwnOrder> openOrdersAfter(int accountId, int instrumentId, OwnOrder last) {
-        return ask(() -> {
-                    OrdersQueryEncoder page = request(new OrdersQueryEncoder())
-                            .queryId(queryId)
-                            .minSequence(minSequence)
-                            .accountId(accountId)
-                            .instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE))
-                            .afterSessionId(0);
-                    return last == null
-                            ? page
-                            : page.afterSessionId(last.sessionId())
-                                    .afterInstrumentId((short) last.instrumentId())
-                                    .afterOrderId(last.orderId())
-                                    .afterOrderRef(last.orderRef());
-                })
-                .all(new OrderReportDecoder(), OwnOrder::of);
+        return OwnOrder.allOf(ask(() -> {
+            OrdersQueryEncoder page = request(new OrdersQueryEncoder())
+                    .queryId(queryId)
+                    .minSequence(minSequence)
+                    .accountId(accountId)
+                    .instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE))
+                    .afterSessionId(0);
+            return last == null
+                    ? page
+                    : page.afterSessionId(last.sessionId())
+                            .afterInstrumentId((short) last.instrumentId())
+                            .afterOrderId(last.orderId())
+                            .afterOrderRef(last.orderRef());
+        }));
     }
 
     /** Finds an open order. By its tag, it also finds one that has ended, for as long as the account has that tag. */
     public Optional<OwnOrder> order(int accountId, OrderName name) {
-        return ask(() -> request(new OrderQueryEncoder())
+        return OwnOrder.allOf(ask(() -> request(new OrderQueryEncoder())
                         .queryId(queryId)
                         .minSequence(minSequence)
                         .accountId(accountId)
                         .sessionId(name.sessionId())
                         .orderRef(name.orderRef())
-                        .tag(name.tag()))
-                .all(new OrderReportDecoder(), OwnOrder::of)
+                        .tag(name.tag())))
                 .stream()
                 .findFirst();
     }

@@ -1,5 +1,7 @@
 package meridian.frontend.web;
 
+import meridian.client.Response;
+
 /** When this server's latest orders were accepted. The core does not keep that, and the history has it only a second later. For any thread. */
 final class AcceptanceTimes {
     private static final int PLACES = 1 << 16;

@@ -2,6 +2,25 @@ package meridian.frontend.web;
 
 import static meridian.frontend.web.Documents.millis;
 
+import io.vertx.core.json.JsonObject;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import meridian.client.Decimals;
+import meridian.client.query.AccountStatement;
+import meridian.client.query.OwnOrder;
+import meridian.client.query.ReferenceData;
+import meridian.history.read.AccountHistory;
+import meridian.history.read.OrderState;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.OrderStatus;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+
 /** An account's orders, fills, positions and balances in the API's JSON. What is not known is left out. */
 final class AccountDocuments {
     private static final int MARGIN_ASSET = 1;
@@ -16,16 +35,34 @@ final class AccountDocuments {
     }
 
     static JsonObject names(int sessionId, long orderRef, String tag) {
-        return JsonObject.of("orderId", orderId(sessionId, orderRef), "orderLinkId", tag.startsWith(OrderRequests.UNNAMED) ? "" : tag);
+        return JsonObject.of(
+                "orderId",
+                orderId(sessionId, orderRef),
+                "orderLinkId",
+                tag.startsWith(OrderRequests.UNNAMED) ? "" : tag);
     }
 
     static OrderState state(OwnOrder report, Market market, long acceptedNanos) {
         var terms = new OrderState.Terms(
-                report.instrumentId(), report.side(), report.type(), report.timeInForce(), report.reduceOnly(),
-                report.triggerKind(), report.triggerSource(), report.tag());
+                report.instrumentId(),
+                report.side(),
+                report.type(),
+                report.timeInForce(),
+                report.reduceOnly(),
+                report.triggerKind(),
+                report.triggerSource(),
+                report.tag());
         var order = new OrderState(
-                new OrderState.Id(report.sessionId(), report.orderRef()), terms, acceptedNanos, report.price(), report.quantity(), report.triggerPrice());
-        order.onReported(report.status() == OrderStatus.Waiting, report.filledQuantity(), market.unitsOfValue(report.filledValue()));
+                new OrderState.Id(report.sessionId(), report.orderRef()),
+                terms,
+                acceptedNanos,
+                report.price(),
+                report.quantity(),
+                report.triggerPrice());
+        order.onReported(
+                report.status() == OrderStatus.Waiting,
+                report.filledQuantity(),
+                market.unitsOfValue(report.filledValue()));
         if (report.status() == OrderStatus.Cancelled) {
             order.onCancelled(0, null);
         }
@@ -48,13 +85,18 @@ final class AccountDocuments {
                 .put("cumExecQty", market.quantity(order.filledQuantity()))
                 .put("cumExecValue", market.value(order.filledValue()))
                 .put("avgPrice", average(market, order.filledValue(), order.filledQuantity()))
-                .put("cancelType", order.cancelReason() == null ? null : order.cancelReason().name())
+                .put(
+                        "cancelType",
+                        order.cancelReason() == null
+                                ? null
+                                : order.cancelReason().name())
                 .put("createdTime", time(order.acceptedNanos()))
                 .put("updatedTime", time(order.changedNanos()))
                 .put("marketUnit", market.isSpot() ? "baseCoin" : null);
         if (order.fees() != null) {
             String fees = market.money(order.fees());
-            document.put("cumExecFee", fees).put("cumFeeDetail", JsonObject.of(market.quote().symbol(), fees));
+            document.put("cumExecFee", fees)
+                    .put("cumFeeDetail", JsonObject.of(market.quote().symbol(), fees));
         }
         if (terms.triggerKind() != TriggerKind.None) {
             boolean rises = (terms.triggerKind() == TriggerKind.Stop) == (terms.side() == Side.Buy);
@@ -72,12 +114,14 @@ final class AccountDocuments {
                 .put("symbol", market.symbol())
                 .put("side", fill.side().name())
                 .put("execId", Long.toString(fill.executionId()))
-                .put("execType", switch (fill.liquidity()) {
-                    case Liquidation -> "BustTrade";
-                    case Deleveraging -> "AdlTrade";
-                    case Settlement -> "Settle";
-                    default -> "Trade";
-                })
+                .put(
+                        "execType",
+                        switch (fill.liquidity()) {
+                            case Liquidation -> "BustTrade";
+                            case Deleveraging -> "AdlTrade";
+                            case Settlement -> "Settle";
+                            default -> "Trade";
+                        })
                 .put("isMaker", fill.liquidity() == Liquidity.Maker)
                 .put("execPrice", market.price(fill.price()))
                 .put("execQty", market.quantity(fill.quantity()))
@@ -97,7 +141,8 @@ final class AccountDocuments {
                 .findFirst()
                 .orElse(new AccountStatement.Position(market.id(), 0, 0, 0, 0, 0));
         LiveBook book = books.find(market.id());
-        long markPrice = book == null ? market.listing().markPrice() : book.view(1).markPrice();
+        long markPrice =
+                book == null ? market.listing().markPrice() : book.view(1).markPrice();
         long size = Math.abs(position.size());
         return JsonObject.of("category", market.category(), "symbol", market.symbol(), "positionIdx", 0)
                 .put("side", size == 0 ? "" : position.size() > 0 ? "Buy" : "Sell")
@@ -111,33 +156,42 @@ final class AccountDocuments {
     }
 
     static JsonObject wallet(AccountStatement account, Markets markets) {
-        LongFunction<String> margin = atoms -> Decimals.format(atoms, markets.asset(MARGIN_ASSET).decimals());
+        LongFunction<String> margin =
+                atoms -> Decimals.format(atoms, markets.asset(MARGIN_ASSET).decimals());
         return JsonObject.of("accountType", "UNIFIED")
                 .put("totalMarginBalance", margin.apply(account.equity()))
                 .put("totalInitialMargin", margin.apply(account.initialMargin()))
                 .put("totalMaintenanceMargin", margin.apply(account.maintenanceMargin()))
                 .put("totalAvailableBalance", margin.apply(account.free()))
-                .put("coin", markets.reference().assets().stream().map(asset -> coin(account, asset)).toList());
+                .put(
+                        "coin",
+                        markets.reference().assets().stream()
+                                .map(asset -> coin(account, asset))
+                                .toList());
     }
 
     /** @param balance just after the entry */
     static JsonObject ledgerEntry(AccountHistory.Entry entry, long balance, Markets markets) {
         ReferenceData.Asset asset = markets.asset(entry.assetId());
-        String id = "%d-%d-%s-%d-%d".formatted(entry.sequence(), entry.executionId(), entry.kind(), entry.assetId(), balance);
+        String id = "%d-%d-%s-%d-%d"
+                .formatted(entry.sequence(), entry.executionId(), entry.kind(), entry.assetId(), balance);
         JsonObject document = JsonObject.of("id", id, "currency", asset.symbol(), "kind", entry.kind())
-                .put("type", switch (entry.kind()) {
-                    case "Trade", "RealisedProfit" -> "TRADE";
-                    case "Fee" -> "Commission";
-                    case "Funding" -> "SETTLEMENT";
-                    case "LiquidationPenalty", "InsurancePayment" -> "LIQUIDATION";
-                    default -> entry.amount() < 0 ? "TRANSFER_OUT" : "TRANSFER_IN";
-                })
+                .put(
+                        "type",
+                        switch (entry.kind()) {
+                            case "Trade", "RealisedProfit" -> "TRADE";
+                            case "Fee" -> "Commission";
+                            case "Funding" -> "SETTLEMENT";
+                            case "LiquidationPenalty", "InsurancePayment" -> "LIQUIDATION";
+                            default -> entry.amount() < 0 ? "TRANSFER_OUT" : "TRANSFER_IN";
+                        })
                 .put("change", Decimals.format(entry.amount(), asset.decimals()))
                 .put("cashBalance", Decimals.format(balance, asset.decimals()))
                 .put("transactionTime", time(entry.timeNanos()));
         return entry.executionId() == 0
                 ? document
-                : document.put("symbol", markets.withId(entry.instrumentId()).symbol()).put("tradeId", Long.toString(entry.executionId()));
+                : document.put("symbol", markets.withId(entry.instrumentId()).symbol())
+                        .put("tradeId", Long.toString(entry.executionId()));
     }
 
     private static JsonObject coin(AccountStatement account, ReferenceData.Asset asset) {

@@ -1,6 +1,22 @@
 package meridian.frontend.web;
 
+import io.vertx.core.json.JsonObject;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.client.OrderName;
+import meridian.client.query.AccountStatement;
+import meridian.client.query.OwnOrder;
+import meridian.client.query.QueryClient;
+import meridian.client.query.SessionTerms;
+import meridian.history.read.AccountHistory;
+import meridian.history.read.OrderState;
+import meridian.protocol.Quotes;
 
 /** The result of each signed GET. Each runs on its key's own thread, and asks the venue under that key's session before it shows anything. */
 record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history, AcceptanceTimes accepted) {
@@ -24,7 +40,8 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
             case "/v5/order/realtime" -> this::orders;
             case "/v5/order/history" -> (key, query, venue) -> past(key, venue).endedOrders(query);
             case "/v5/execution/list" -> (key, query, venue) -> past(key, venue).fills(query);
-            case "/v5/account/transaction-log" -> (key, query, venue) -> past(key, venue).ledger(query);
+            case "/v5/account/transaction-log" ->
+                (key, query, venue) -> past(key, venue).ledger(query);
             default -> null;
         };
         return Optional.ofNullable(endpoint);
@@ -37,30 +54,53 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
     }
 
     private AccountPast past(Key key, QueryClient venue) {
-        return new AccountPast(markets, history, venue.account(0), key.newestTold().timeNanos());
+        return new AccountPast(
+                markets, history, venue.account(0), key.newestTold().timeNanos());
     }
 
     private static JsonObject rights(Key key, QueryClient venue) {
-        SessionTerms terms = venue.apiKeys(0).stream().filter(any -> any.key().equals(key.name())).findFirst().orElseThrow(Refusal::revokedKey);
-        return JsonObject.of("apiKey", key.name().toString(), "userID", terms.accountId(), "readOnly", terms.readOnly() ? 1 : 0, "unified", 0, "uta", 1);
+        SessionTerms terms = venue.apiKeys(0).stream()
+                .filter(any -> any.key().equals(key.name()))
+                .findFirst()
+                .orElseThrow(Refusal::revokedKey);
+        return JsonObject.of(
+                "apiKey",
+                key.name().toString(),
+                "userID",
+                terms.accountId(),
+                "readOnly",
+                terms.readOnly() ? 1 : 0,
+                "unified",
+                0,
+                "uta",
+                1);
     }
 
     private static JsonObject kindOf(AccountStatement account) {
-        return JsonObject.of("unifiedMarginStatus", UNIFIED_MARGIN, "marginMode", "REGULAR_MARGIN", "blocked", account.blocked());
+        return JsonObject.of(
+                "unifiedMarginStatus", UNIFIED_MARGIN, "marginMode", "REGULAR_MARGIN", "blocked", account.blocked());
     }
 
     private JsonObject coins(QueryClient venue) {
         venue.account(0); // For a revoked key to be told so.
-        return JsonObject.of("rows", markets.reference().assets().stream()
-                .map(asset -> JsonObject.of("coin", asset.symbol(), "name", asset.symbol(), "chains", List.of()))
-                .toList());
+        return JsonObject.of(
+                "rows",
+                markets.reference().assets().stream()
+                        .map(asset ->
+                                JsonObject.of("coin", asset.symbol(), "name", asset.symbol(), "chains", List.of()))
+                        .toList());
     }
 
     private JsonObject wallet(Query query, AccountStatement account) {
         JsonObject wallet = AccountDocuments.wallet(account, markets);
         if (query.has("coin")) {
-            List<String> wanted = List.of(query.text("coin").toUpperCase(Locale.ROOT).split(",", -1));
-            wallet.put("coin", wallet.getJsonArray("coin").stream().filter(coin -> wanted.contains(((JsonObject) coin).getString("coin"))).toList());
+            List<String> wanted =
+                    List.of(query.text("coin").toUpperCase(Locale.ROOT).split(",", -1));
+            wallet.put(
+                    "coin",
+                    wallet.getJsonArray("coin").stream()
+                            .filter(coin -> wanted.contains(((JsonObject) coin).getString("coin")))
+                            .toList());
         }
         return JsonObject.of("list", List.of(wallet));
     }
@@ -69,7 +109,9 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
         Set<Integer> bookIds = markets.idsFor(query);
         Stream<Integer> shown = query.has("symbol")
                 ? bookIds.stream()
-                : account.positions().stream().filter(held -> held.size() != 0).map(AccountStatement.Position::instrumentId);
+                : account.positions().stream()
+                        .filter(held -> held.size() != 0)
+                        .map(AccountStatement.Position::instrumentId);
         return Documents.page(
                 shown.map(markets::withId)
                         .filter(market -> bookIds.contains(market.id()) && !market.isSpot())
@@ -84,15 +126,25 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
             Optional<OwnOrder> known = venue.order(0, name.get());
             return known.isEmpty()
                     ? past(key, venue).endedOrders(query)
-                    : page(venue, known.filter(order -> bookIds.contains(order.instrumentId())).stream().toList(), "");
+                    : page(
+                            venue,
+                            known.filter(order -> bookIds.contains(order.instrumentId())).stream()
+                                    .toList(),
+                            "");
         }
         int limit = query.limit(MOST_OPEN_ORDERS, MOST_OPEN_ORDERS);
-        long beforeId = query.cursor(1).map(numbers -> numbers[0]).orElse(Long.MAX_VALUE);
+        long beforeRank = query.cursor(1).map(numbers -> numbers[0]).orElse(Long.MAX_VALUE);
         List<OwnOrder> older = openOrders(venue, bookIds, OrderFilter.of(query)).stream()
-                .filter(order -> order.orderId() < beforeId)
-                .sorted(Comparator.comparingLong(OwnOrder::orderId).reversed())
+                .filter(order -> rank(order) < beforeRank)
+                .sorted(Comparator.comparingLong(AccountEndpoints::rank).reversed())
                 .toList();
-        return older.size() <= limit ? page(venue, older, "") : page(venue, older.subList(0, limit), Long.toString(older.get(limit - 1).orderId()));
+        return older.size() <= limit
+                ? page(venue, older, "")
+                : page(venue, older.subList(0, limit), Long.toString(rank(older.get(limit - 1))));
+    }
+
+    private static long rank(OwnOrder order) {
+        return Quotes.rank(order.orderId());
     }
 
     private JsonObject page(QueryClient venue, List<OwnOrder> orders, String cursor) {
@@ -100,14 +152,17 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
         return Documents.page(
                 IntStream.range(0, orders.size()).mapToObj(index -> {
                     Market market = markets.withId(orders.get(index).instrumentId());
-                    return AccountDocuments.order(AccountDocuments.state(orders.get(index), market, acceptedNanos[index]), market);
+                    return AccountDocuments.order(
+                            AccountDocuments.state(orders.get(index), market, acceptedNanos[index]), market);
                 }),
                 cursor);
     }
 
     /** Open orders are shown without the history too, and then lack these. */
     private long[] acceptanceTimes(QueryClient venue, List<OwnOrder> orders) {
-        long[] nanos = orders.stream().mapToLong(order -> accepted.nanosOf(order.orderId())).toArray();
+        long[] nanos = orders.stream()
+                .mapToLong(order -> accepted.nanosOf(order.orderId()))
+                .toArray();
         if (LongStream.of(nanos).allMatch(time -> time != 0)) {
             return nanos;
         }
@@ -117,7 +172,9 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
                     long[] found = nanos.clone();
                     for (int index = 0; index < found.length; index++) {
                         OwnOrder order = orders.get(index);
-                        found[index] = found[index] != 0 ? found[index] : past.acceptedNanos(new OrderState.Id(order.sessionId(), order.orderRef()));
+                        found[index] = found[index] != 0
+                                ? found[index]
+                                : past.acceptedNanos(new OrderState.Id(order.sessionId(), order.orderRef()));
                     }
                     return found;
                 })

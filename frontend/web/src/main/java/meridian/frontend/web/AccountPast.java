@@ -2,7 +2,20 @@ package meridian.frontend.web;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.vertx.core.json.JsonObject;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.client.OrderName;
+import meridian.client.query.AccountStatement;
+import meridian.history.read.AccountHistory;
+import meridian.history.read.OrderState;
 import meridian.history.read.Page;
 
 /**
@@ -26,13 +39,15 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
     JsonObject endedOrders(Query query) {
         String status = query.choice("orderStatus", Map.of("Filled", "Filled", "Cancelled", "Cancelled"), "");
         OrderFilter filter = OrderFilter.of(query);
-        var endings = new AccountHistory.Endings(!status.equals("Cancelled"), !status.equals("Filled"), filter.plain(), filter.stops());
+        var endings = new AccountHistory.Endings(
+                !status.equals("Cancelled"), !status.equals("Filled"), filter.plain(), filter.stops());
         Optional<OrderName> name = OrderRequests.name(query);
         if (name.isPresent()) {
             Set<Integer> bookIds = markets.idsFor(query);
             return Documents.page(
                     find(name.get()).stream()
-                            .filter(order -> order.openQuantity() == 0 && bookIds.contains(order.terms().instrumentId()))
+                            .filter(order -> order.openQuantity() == 0
+                                    && bookIds.contains(order.terms().instrumentId()))
                             .filter(order -> order.isCancelled() ? endings.cancelled() : endings.filled())
                             .map(this::document),
                     "");
@@ -40,7 +55,9 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
         Page page = page(query);
         AccountHistory.Books books = books(query);
         List<OrderState> orders = read(toldNanos, past -> past.endedOrders(books, endings, page));
-        return Documents.page(orders.stream().map(this::document), cursor(page.after(orders, OrderState::changedNanos), LongStream.empty()));
+        return Documents.page(
+                orders.stream().map(this::document),
+                cursor(page.after(orders, OrderState::changedNanos), LongStream.empty()));
     }
 
     JsonObject fills(Query query) {
@@ -49,9 +66,12 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
         if (name.isPresent() && order.isEmpty()) {
             return Documents.page(Stream.empty(), "");
         }
-        Page page = order.isEmpty() ? page(query) : page(query).within(order.get().acceptedNanos(), order.get().changedNanos());
+        Page page = order.isEmpty()
+                ? page(query)
+                : page(query).within(order.get().acceptedNanos(), order.get().changedNanos());
         AccountHistory.Books books = books(query);
-        List<AccountHistory.Fill> fills = read(toldNanos, past -> past.fills(books, order.map(OrderState::id).orElse(null), page));
+        List<AccountHistory.Fill> fills = read(
+                toldNanos, past -> past.fills(books, order.map(OrderState::id).orElse(null), page));
         return Documents.page(
                 fills.stream().map(fill -> AccountDocuments.execution(fill, markets.withId(fill.instrumentId()))),
                 cursor(page.after(fills, AccountHistory.Fill::timeNanos), LongStream.empty()));
@@ -59,7 +79,8 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
 
     /** Balances are worked out backwards from the venue's, so a recent page costs the same however long the ledger is. */
     JsonObject ledger(Query query) {
-        int assetId = query.has("currency") ? markets.asset(query.text("currency")).id() : 0;
+        int assetId =
+                query.has("currency") ? markets.asset(query.text("currency")).id() : 0;
         Page page = page(query);
         long[] start = query.cursor(LEDGER_NUMBERS).orElse(new long[0]);
         long sequence = start.length == 0 ? account.sequence() : start[PLACE_NUMBERS];
@@ -78,9 +99,13 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
             documents.add(AccountDocuments.ledgerEntry(entry, balances.getOrDefault(entry.assetId(), 0L), markets));
             balances.merge(entry.assetId(), -entry.amount(), Long::sum);
         }
-        LongStream held = balances.entrySet().stream().flatMapToLong(balance -> LongStream.of(balance.getKey(), balance.getValue()));
+        LongStream held = balances.entrySet().stream()
+                .flatMapToLong(balance -> LongStream.of(balance.getKey(), balance.getValue()));
         return Documents.page(
-                documents.stream(), cursor(page.after(entries, AccountHistory.Entry::timeNanos), LongStream.concat(LongStream.of(sequence), held)));
+                documents.stream(),
+                cursor(
+                        page.after(entries, AccountHistory.Entry::timeNanos),
+                        LongStream.concat(LongStream.of(sequence), held)));
     }
 
     /** Unless the order has ended, the history must first catch up with the venue, or it would deny what has just happened. */
@@ -91,7 +116,9 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
                     : past.newestWithTag(name.tag());
             return id.isEmpty() ? Optional.empty() : past.order(id.get());
         };
-        return read(0, search).filter(order -> order.openQuantity() == 0 && name.tag().isEmpty()).or(() -> read(account.timeNanos(), search));
+        return read(0, search)
+                .filter(order -> order.openQuantity() == 0 && name.tag().isEmpty())
+                .or(() -> read(account.timeNanos(), search));
     }
 
     private <T> T read(long afterNanos, Question<T> question) {
@@ -108,12 +135,19 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
 
     private static Page page(Query query) {
         long fromNanos = MILLISECONDS.toNanos(query.millis("startTime", 0));
-        long endNanos = query.has("endTime") ? MILLISECONDS.toNanos(query.millis("endTime", 0) + 1) - 1 : Long.MAX_VALUE;
+        long endNanos =
+                query.has("endTime") ? MILLISECONDS.toNanos(query.millis("endTime", 0) + 1) - 1 : Long.MAX_VALUE;
         long[] place = query.cursor(PLACE_NUMBERS).orElse(new long[] {endNanos, 0});
-        return new Page(fromNanos, place[0], Math.max(0, Math.min(place[1], Integer.MAX_VALUE)), query.limit(USUAL_ROWS, MOST_ROWS));
+        return new Page(
+                fromNanos,
+                place[0],
+                Math.max(0, Math.min(place[1], Integer.MAX_VALUE)),
+                query.limit(USUAL_ROWS, MOST_ROWS));
     }
 
     private static String cursor(Optional<Page> next, LongStream more) {
-        return next.map(page -> Query.cursorOf(LongStream.concat(LongStream.of(page.throughNanos(), page.skipped()), more))).orElse("");
+        return next.map(page ->
+                        Query.cursorOf(LongStream.concat(LongStream.of(page.throughNanos(), page.skipped()), more)))
+                .orElse("");
     }
 }

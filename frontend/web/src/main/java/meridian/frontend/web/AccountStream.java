@@ -1,5 +1,25 @@
 package meridian.frontend.web;
 
+import io.vertx.core.json.JsonObject;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.client.AccountFollower;
+import meridian.client.Response;
+import meridian.client.query.QueryClient;
+import meridian.history.read.AccountHistory;
+import meridian.history.read.OrderState;
+import meridian.platform.Clock;
+import meridian.platform.Duty;
+
 /** Everything that happens to a key's account, as the API's topics. It ends, and tells its listeners so, rather than go on after a gap. */
 final class AccountStream implements AccountFollower.Listener, Duty {
     static final String ORDERS = "order";
@@ -12,7 +32,12 @@ final class AccountStream implements AccountFollower.Listener, Duty {
 
     private static final int ENTRIES_PER_MESSAGE = 100;
 
-    record Sources(VenueThread thread, List<InetSocketAddress> gateways, KeyQueries queries, Markets markets, LiveBooks books) {}
+    record Sources(
+            VenueThread thread,
+            List<InetSocketAddress> gateways,
+            KeyQueries queries,
+            Markets markets,
+            LiveBooks books) {}
 
     /** It is called on the stream's thread. */
     interface Listener {
@@ -49,7 +74,8 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         this.sources = sources;
         this.onEnded = onEnded;
         markets = sources.markets();
-        follower = new AccountFollower(sources.thread().network(), Clock.SYSTEM, sources.gateways(), key.sessionId(), key.password(), this);
+        follower = new AccountFollower(
+                sources.thread().network(), Clock.SYSTEM, sources.gateways(), key.sessionId(), key.password(), this);
         sources.thread().attend(this);
     }
 
@@ -123,7 +149,11 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             changedPositions.clear();
             walletHasChanged = false;
             ask(venue -> venue.account(0), account -> {
-                send(POSITIONS, bookIds.stream().map(id -> AccountDocuments.position(account, markets.withId(id), sources.books())).toList());
+                send(
+                        POSITIONS,
+                        bookIds.stream()
+                                .map(id -> AccountDocuments.position(account, markets.withId(id), sources.books()))
+                                .toList());
                 send(WALLET, isWanted(WALLET) ? List.of(AccountDocuments.wallet(account, markets)) : List.of());
             });
         }
@@ -139,11 +169,17 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             key.onTold(sent.response().header());
             OrderState order = orders.apply(sent);
             if (order != null && ordersAreWanted) {
-                changed.add(AccountDocuments.order(order, markets.withId(order.terms().instrumentId())));
+                changed.add(AccountDocuments.order(
+                        order, markets.withId(order.terms().instrumentId())));
             }
             if (sent.response() instanceof Response.OrderFilled fill) {
                 Market market = markets.withId(fill.instrumentId());
-                fills.add(AccountDocuments.execution(execution(sent.sessionId(), fill, order == null ? "" : order.terms().tag()), market));
+                fills.add(AccountDocuments.execution(
+                        execution(
+                                sent.sessionId(),
+                                fill,
+                                order == null ? "" : order.terms().tag()),
+                        market));
                 if (!market.isSpot() && positionsAreWanted) {
                     changedPositions.add(market.id());
                 }
@@ -167,8 +203,18 @@ final class AccountStream implements AccountFollower.Listener, Duty {
 
     private static AccountHistory.Fill execution(int sessionId, Response.OrderFilled fill, String tag) {
         return new AccountHistory.Fill(
-                fill.sequence(), fill.timeNanos(), fill.executionId(), new OrderState.Id(sessionId, fill.orderRef()), tag, fill.instrumentId(),
-                fill.side(), fill.liquidity(), fill.price(), fill.quantity(), fill.openQuantity(), fill.fee());
+                fill.sequence(),
+                fill.timeNanos(),
+                fill.executionId(),
+                new OrderState.Id(sessionId, fill.orderRef()),
+                tag,
+                fill.instrumentId(),
+                fill.side(),
+                fill.liquidity(),
+                fill.price(),
+                fill.quantity(),
+                fill.openQuantity(),
+                fill.fee());
     }
 
     private boolean isWanted(String topic) {
@@ -178,8 +224,11 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private void send(String topic, List<JsonObject> entries) {
         for (int from = 0; from < entries.size(); from += ENTRIES_PER_MESSAGE) {
             List<JsonObject> data = entries.subList(from, Math.min(entries.size(), from + ENTRIES_PER_MESSAGE));
-            String message = JsonObject.of("topic", topic, "creationTime", System.currentTimeMillis(), "data", data).encode();
-            listeners.stream().filter(listener -> listener.wants(topic)).forEach(listener -> listener.onMessage(message));
+            String message = JsonObject.of("topic", topic, "creationTime", System.currentTimeMillis(), "data", data)
+                    .encode();
+            listeners.stream()
+                    .filter(listener -> listener.wants(topic))
+                    .forEach(listener -> listener.onMessage(message));
         }
     }
 
@@ -190,13 +239,17 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         isAsking = true;
         sources.queries()
                 .ask(key, venue -> question.apply(venue.atLeast(sequence)))
-                .thenAcceptAsync(answer -> {
-                    isAsking = false;
-                    then.accept(answer);
-                }, sources.thread())
-                .exceptionallyAsync(failure -> {
-                    end(Refusal.of(failure));
-                    return null;
-                }, sources.thread());
+                .thenAcceptAsync(
+                        answer -> {
+                            isAsking = false;
+                            then.accept(answer);
+                        },
+                        sources.thread())
+                .exceptionallyAsync(
+                        failure -> {
+                            end(Refusal.of(failure));
+                            return null;
+                        },
+                        sources.thread());
     }
 }

@@ -1,5 +1,9 @@
 package meridian.frontend.web;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
 /** The private streams. Each key has its own, so that revoking a key ends what it hears. For any thread. */
 final class AccountStreams {
     private final AccountStream.Sources sources;
@@ -10,10 +14,14 @@ final class AccountStreams {
     }
 
     void join(Key key, AccountStream.Listener listener) {
-        sources.thread().execute(() -> streams.computeIfAbsent(key, first -> new AccountStream(key, sources, () -> streams.remove(key))).add(listener));
+        sources.thread()
+                .execute(() -> streams.computeIfAbsent(
+                                key, first -> new AccountStream(key, sources, () -> streams.remove(key)))
+                        .add(listener));
     }
 
     void leave(Key key, AccountStream.Listener listener) {
-        sources.thread().execute(() -> Optional.ofNullable(streams.get(key)).ifPresent(stream -> stream.remove(listener)));
+        sources.thread()
+                .execute(() -> Optional.ofNullable(streams.get(key)).ifPresent(stream -> stream.remove(listener)));
     }
 }

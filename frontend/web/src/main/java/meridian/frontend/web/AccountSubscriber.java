@@ -1,13 +1,23 @@
 package meridian.frontend.web;
 
 import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.json.JsonObject;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A WebSocket for the private streams. */
 final class AccountSubscriber extends Conversation implements AccountStream.Listener {
     /** One record can cancel 10,000 orders. */
     private static final int MOST_UNSENT_BYTES = 8 << 20;
 
-    private static final List<String> TOPICS = List.of(AccountStream.ORDERS, AccountStream.FILLS, AccountStream.POSITIONS, AccountStream.WALLET);
+    private static final List<String> TOPICS =
+            List.of(AccountStream.ORDERS, AccountStream.FILLS, AccountStream.POSITIONS, AccountStream.WALLET);
 
     private final PrivateApi api;
     private final Context context = Vertx.currentContext();

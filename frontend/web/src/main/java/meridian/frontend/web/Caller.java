@@ -27,14 +27,13 @@ final class Caller {
 
     /** @param who such as "an address" */
     Caller(String who, int requestsPerSecond) {
- this.who = who;
+        this.who = who;
         this.requestsPerSecond = requestsPerSecond;
     }
 
     synchronized void admit() {
         if (!allowance.isLeft(System.nanoTime())) {
-            throw Refusal.tooMany(
-                    who + " may make " + requestsPerSecond + " requests a second, and fewer large ones");
+            throw Refusal.tooMany(who + " may make " + requestsPerSecond + " requests a second, and fewer large ones");
         }
         allowance.spend(TimeUnit.SECONDS.toNanos(1) / requestsPerSecond, System.nanoTime());
     }

@@ -23,7 +23,8 @@ final class Callers {
         if (connections >= MOST_CONNECTIONS) {
             return null;
         }
-        Caller caller = byAddress.computeIfAbsent(address, absent -> new Caller("an address", settings.requestsPerSecond()));
+        Caller caller =
+                byAddress.computeIfAbsent(address, absent -> new Caller("an address", settings.requestsPerSecond()));
         if (caller.connections >= settings.connectionsPerAddress() + SPARE_CONNECTIONS) {
             return null;
         }

@@ -1,5 +1,10 @@
 package meridian.frontend.web;
 
+import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.json.JsonArray;
+import io.vertx.core.json.JsonObject;
+import java.util.List;
+
 /** One WebSocket, on its server's thread. */
 abstract class Conversation {
     private static final short TRY_AGAIN_LATER = 1013;

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import meridian.client.Decimals;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.query.ReferenceData;

@@ -3,9 +3,12 @@ package meridian.frontend.web;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import meridian.history.read.MarketHistory;
 import meridian.history.sql.Progress;
 import meridian.history.sql.Sql;
@@ -39,7 +42,7 @@ final class HistoryAccess {
 
     /** @param accountThreads few, so that many keys do not make many connections */
     HistoryAccess(WebSettings settings, Markets markets, Executor accountThreads) {
- this.accountThreads = accountThreads;
+        this.accountThreads = accountThreads;
         this.settings = settings;
         this.markets = markets;
     }
@@ -47,12 +50,15 @@ final class HistoryAccess {
     /** @param neededNanos the answer would be wrong if the history ended well before this, or before now if that is earlier */
     <T> T ask(Market market, long neededNanos, Question<T> question) {
         long dueNanos = Math.min(neededNanos, markets.venueNanos() - STALE_NANOS);
-        return read(dueNanos, 0, sql -> question.ask(new MarketHistory(sql, market.id()))).orElseThrow();
+        return read(dueNanos, 0, sql -> question.ask(new MarketHistory(sql, market.id())))
+                .orElseThrow();
     }
 
     /** For a key's thread. It waits until the history has every record of that time. */
     <T> T readAfter(long timeNanos, Reading<T> reading) {
-        for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < CATCH_UP_NANOS; LockSupport.parkNanos(POLL_NANOS)) {
+        for (long startNanos = System.nanoTime();
+                System.nanoTime() - startNanos < CATCH_UP_NANOS;
+                LockSupport.parkNanos(POLL_NANOS)) {
             Optional<T> answer = readInTurn(timeNanos, reading).join();
             if (answer.isPresent()) {
                 return answer.get();
@@ -70,7 +76,8 @@ final class HistoryAccess {
     }
 
     private <T> CompletableFuture<Optional<T>> readInTurn(long afterNanos, Reading<T> reading) {
-        return CompletableFuture.supplyAsync(() -> read(markets.venueNanos() - STALE_NANOS, afterNanos, reading), accountThreads);
+        return CompletableFuture.supplyAsync(
+                () -> read(markets.venueNanos() - STALE_NANOS, afterNanos, reading), accountThreads);
     }
 
     /** Refuses if the history ends before the first time, and is empty unless it goes beyond the second. */
@@ -84,7 +91,8 @@ final class HistoryAccess {
                     .filter(progress -> progress.clusterId() == settings.clusterId()
                             && progress.abandonedAfter().isEmpty()
                             && progress.timeNanos() >= dueNanos);
-            boolean goesBeyond = sound.isPresent() && (afterNanos == 0 || sound.get().timeNanos() > afterNanos);
+            boolean goesBeyond =
+                    sound.isPresent() && (afterNanos == 0 || sound.get().timeNanos() > afterNanos);
             Optional<T> answer = goesBeyond ? Optional.of(reading.read(sql)) : Optional.empty();
             sql.commit();
             idle.add(sql);

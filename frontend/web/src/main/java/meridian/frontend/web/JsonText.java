@@ -5,6 +5,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import io.vertx.core.json.JsonArray;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
 
 /** Reads JSON with every number and flag as the text that was sent, so that no amount passes through a double. */
 final class JsonText {
@@ -12,14 +15,17 @@ final class JsonText {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MOST_DEPTH).build())
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNestingDepth(MOST_DEPTH).build())
             .build();
 
     private JsonText() {}
 
     static JsonObject object(byte[] json) {
         try (JsonParser parser = FACTORY.createParser(json)) {
-            if (parser.nextToken() == JsonToken.START_OBJECT && value(parser) instanceof JsonObject object && parser.nextToken() == null) {
+            if (parser.nextToken() == JsonToken.START_OBJECT
+                    && value(parser) instanceof JsonObject object
+                    && parser.nextToken() == null) {
                 return object;
             }
             throw Refusal.badParameter("a request is one JSON object");

@@ -1,7 +1,14 @@
 package meridian.frontend.web;
 
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import meridian.client.Response;
+import meridian.client.keys.ApiKey;
+import meridian.client.keys.MasterKey;
 
 /** An API key. Only the venue knows whether it has been revoked, so all that it asks for is done under its own session. For any thread. */
 final class Key {
@@ -31,7 +38,8 @@ final class Key {
     synchronized boolean hasSigned(String prefix, byte[] payload, String signature) {
         signer.update(prefix.getBytes(StandardCharsets.UTF_8));
         String right = HexFormat.of().formatHex(signer.doFinal(payload));
-        return MessageDigest.isEqual(right.getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8));
+        return MessageDigest.isEqual(
+                right.getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8));
     }
 
     ApiKey name() {

@@ -1,5 +1,19 @@
 package meridian.frontend.web;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import meridian.client.Response;
+import meridian.client.query.QueryClient;
+import meridian.client.query.QueryException;
+import meridian.platform.Clock;
+import meridian.platform.net.ClientNetwork;
+
 /** Reads for keys. Each that is reading has a thread and a connection of its own, so one that waits holds up no other. */
 final class KeyQueries {
     /** About as many as one front end for queries takes. */
@@ -35,7 +49,8 @@ final class KeyQueries {
     synchronized <T> CompletableFuture<T> ask(Key key, Function<QueryClient, T> question) {
         if (!waiting.containsKey(key)) {
             if (waiting.size() >= MOST_KEYS) {
-                return CompletableFuture.failedFuture(Refusal.unavailable("this server is reading for " + MOST_KEYS + " keys already"));
+                return CompletableFuture.failedFuture(
+                        Refusal.unavailable("this server is reading for " + MOST_KEYS + " keys already"));
             }
             BlockingQueue<Read<?>> reads = new ArrayBlockingQueue<>(MOST_WAITING);
             threads.execute(() -> serve(key, reads));
@@ -50,8 +65,10 @@ final class KeyQueries {
     private void serve(Key key, BlockingQueue<Read<?>> reads) {
         Refusal ending = Refusal.unavailable("the venue does not answer just now");
         try (ClientNetwork network = login.networks().get();
-                QueryClient venue = new QueryClient(network, Clock.SYSTEM, login.queries(), key.sessionId(), key.password())) {
-            for (long usedNanos = System.nanoTime(); System.nanoTime() - usedNanos < IDLE_NANOS || !retire(key, reads); ) {
+                QueryClient venue =
+                        new QueryClient(network, Clock.SYSTEM, login.queries(), key.sessionId(), key.password())) {
+            for (long usedNanos = System.nanoTime();
+                    System.nanoTime() - usedNanos < IDLE_NANOS || !retire(key, reads); ) {
                 Read<?> read = reads.poll(UPKEEP_MILLIS, TimeUnit.MILLISECONDS);
                 network.poll(0);
                 venue.doWork(System.nanoTime());
@@ -77,7 +94,9 @@ final class KeyQueries {
             Response.Header told = key.newestTold();
             read.run(venue.atLeast(markets.venueNanos() - told.timeNanos() < RECENT_NANOS ? told.sequence() : 0));
         } catch (QueryException e) {
-            Refusal refusal = venue.isRefused() ? Refusal.revokedKey() : Refusal.unavailable("the venue does not answer just now");
+            Refusal refusal = venue.isRefused()
+                    ? Refusal.revokedKey()
+                    : Refusal.unavailable("the venue does not answer just now");
             read.answer().completeExceptionally(refusal);
             throw refusal;
         } catch (RuntimeException e) {

@@ -3,7 +3,26 @@ package meridian.frontend.web;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import meridian.client.Response;
+import meridian.client.Responses;
+import meridian.client.SessionConfig;
 import meridian.client.session.Session;
+import meridian.client.session.SessionListener;
+import meridian.platform.Allowance;
+import meridian.platform.Clock;
+import meridian.platform.Duty;
+import meridian.platform.net.ClientNetwork;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.soup.Notice;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A key's requests on their way through its session, which has one login at a time. So servers that trade for the same key take turns.
@@ -118,7 +137,7 @@ final class KeySession implements Duty {
             call.outcome.completeExceptionally(Refusal.notCarriedOut());
             return;
         }
-        if (Envelope.takesDeadline(request, 0, request.capacity())) {
+        if (Envelope.isSheddable(request, 0, request.capacity())) {
             Envelope.setDeadline(request, 0, turn.session.observedAt(call.receivedNanos) + DEADLINE_NANOS);
         }
         call.clientOrderId = turn.session.send(request, 0, request.capacity());
@@ -127,7 +146,9 @@ final class KeySession implements Duty {
 
     private void giveWay() {
         close();
-        mayLogInNanos = clock.nanoTime() + LEAST_TURN_NANOS + ThreadLocalRandom.current().nextLong(LEAST_TURN_NANOS);
+        mayLogInNanos = clock.nanoTime()
+                + LEAST_TURN_NANOS
+                + ThreadLocalRandom.current().nextLong(LEAST_TURN_NANOS);
     }
 
     private static void failAll(Deque<Call> calls, Refusal refusal) {
@@ -155,7 +176,9 @@ final class KeySession implements Duty {
             nextResponse = number + 1;
             if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
                 inOwnEpoch = false;
-            } else if (inOwnEpoch && !sent.isEmpty() && sent.element().clientOrderId == Envelope.outcomeId(message, offset)) {
+            } else if (inOwnEpoch
+                    && !sent.isEmpty()
+                    && sent.element().clientOrderId == Envelope.outcomeId(message, offset)) {
                 Response outcome = Responses.decode(number, message, offset);
                 key.onTold(outcome.header());
                 sent.remove().outcome.complete(outcome);

@@ -1,5 +1,14 @@
 package meridian.frontend.web;
 
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Response;
+import meridian.platform.Clock;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /** Sends each key's requests under its own session, so the venue numbers, limits and admits them as any trader's. */
 final class KeySessions {
     private final VenueThread thread;

@@ -1,5 +1,15 @@
 package meridian.frontend.web;
 
+import io.vertx.core.MultiMap;
+import io.vertx.core.json.JsonArray;
+import io.vertx.core.json.JsonObject;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import meridian.client.keys.ApiKey;
+import meridian.client.keys.MasterKey;
+
 /** Checks signatures. It remembers only keys that have signed something, so strangers cannot fill it. For any thread. */
 final class Keyring {
     static final String TIMESTAMP = "X-BAPI-TIMESTAMP";
@@ -15,7 +25,7 @@ final class Keyring {
     private static final long MOST_AHEAD_MILLIS = 1_000;
 
     /** @param signature in small letters */
-    record Signed(Key key, String signature) {}
+    record Signed(Key key, String signature, long expiresMillis) {}
 
     private final WebSettings settings;
     private final Map<ApiKey, Key> known = new ConcurrentHashMap<>();
@@ -30,39 +40,46 @@ final class Keyring {
             throw Refusal.unknownKey("this request needs the headers " + KEY + ", " + TIMESTAMP + " and " + SIGNATURE);
         }
         String prefix = headers.get(TIMESTAMP) + headers.get(KEY) + Objects.toString(headers.get(WINDOW), "");
-        Signed signed = verify(headers.get(KEY), prefix, payload, headers.get(SIGNATURE));
-        // Nothing separates the window from the payload in what is signed, so digits could be moved from one to the other.
+        Key key = verify(headers.get(KEY), prefix, payload, headers.get(SIGNATURE));
+        // Nothing separates the window from the payload in what is signed, so digits could be moved from one to the
+        // other.
         if (payload.length > 0 && Character.isDigit(payload[0])) {
             throw Refusal.badParameter("no parameter begins with a digit");
         }
-        requireFresh(new Query(headers));
-        return signed;
+        return new Signed(key, headers.get(SIGNATURE).toLowerCase(Locale.ROOT), requireFresh(new Query(headers)));
     }
 
     /** For the {@code auth} of a WebSocket, whose arguments are the key, the time at which it expires, and the signature. */
     Key verify(JsonObject auth) {
-        if (!(auth.getValue("args") instanceof JsonArray args) || args.size() != 3 || !args.stream().allMatch(String.class::isInstance)) {
-            throw Refusal.unknownKey("args must be the key, the time at which the signature expires, and the signature");
+        if (!(auth.getValue("args") instanceof JsonArray args)
+                || args.size() != 3
+                || !args.stream().allMatch(String.class::isInstance)) {
+            throw Refusal.unknownKey(
+                    "args must be the key, the time at which the signature expires, and the signature");
         }
-        Key key = verify(args.getString(0), "GET/realtime" + args.getString(1), new byte[0], args.getString(2)).key();
-        long leftMillis = Query.of(JsonObject.of("expires", args.getString(1))).millis("expires", 0) - System.currentTimeMillis();
+        Key key = verify(args.getString(0), "GET/realtime" + args.getString(1), new byte[0], args.getString(2));
+        long leftMillis =
+                Query.of(JsonObject.of("expires", args.getString(1))).millis("expires", 0) - System.currentTimeMillis();
         if (leftMillis <= 0 || leftMillis > LONGEST_WINDOW_MILLIS) {
             throw Refusal.outsideWindow("the signature must expire within the next " + LONGEST_WINDOW_MILLIS + " ms");
         }
         return key;
     }
 
-    static void requireFresh(Query headers) {
+    /** Returns when its window ends. */
+    static long requireFresh(Query headers) {
         long windowMillis = headers.number(WINDOW, USUAL_WINDOW_MILLIS, 1, LONGEST_WINDOW_MILLIS);
         long nowMillis = System.currentTimeMillis();
         long ageMillis = nowMillis - headers.millis(TIMESTAMP, 0);
         if (ageMillis > windowMillis || ageMillis < -MOST_AHEAD_MILLIS) {
-            throw Refusal.outsideWindow("the timestamp must be from " + windowMillis + " ms before the server's time, which is "
-                    + nowMillis + ", to " + MOST_AHEAD_MILLIS + " ms after it");
+            throw Refusal.outsideWindow(
+                    "the timestamp must be from " + windowMillis + " ms before the server's time, which is " + nowMillis
+                            + ", to " + MOST_AHEAD_MILLIS + " ms after it");
         }
+        return nowMillis - ageMillis + windowMillis;
     }
 
-    private Signed verify(String keyText, String prefix, byte[] payload, String signature) {
+    private Key verify(String keyText, String prefix, byte[] payload, String signature) {
         MasterKey master = settings.masterKey().orElseThrow(() -> Refusal.unknownKey("this server takes no API keys"));
         ApiKey name;
         try {
@@ -70,11 +87,11 @@ final class Keyring {
         } catch (IllegalArgumentException e) {
             throw Refusal.unknownKey(e.getMessage());
         }
-        Key key = Objects.requireNonNullElseGet(known.get(name), () -> new Key(name, master, settings.ordersPerSecond()));
-        String digits = signature.toLowerCase(Locale.ROOT);
-        if (!key.hasSigned(prefix, payload, digits)) {
+        Key key =
+                Objects.requireNonNullElseGet(known.get(name), () -> new Key(name, master, settings.ordersPerSecond()));
+        if (!key.hasSigned(prefix, payload, signature.toLowerCase(Locale.ROOT))) {
             throw Refusal.wrongSignature();
         }
-        return new Signed(known.computeIfAbsent(name, first -> key), digits);
+        return known.computeIfAbsent(name, first -> key);
     }
 }

@@ -42,7 +42,9 @@ record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.A
 
     /** @param units a price times a quantity, or a sum of such */
     String value(BigDecimal units) {
-        return units.movePointLeft(listing.priceDecimals() + listing.quantityDecimals()).stripTrailingZeros().toPlainString();
+        return units.movePointLeft(listing.priceDecimals() + listing.quantityDecimals())
+                .stripTrailingZeros()
+                .toPlainString();
     }
 
     String value(long price, long quantity) {

@@ -1,16 +1,21 @@
 package meridian.frontend.web;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
+import meridian.protocol.sbe.InstrumentStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +91,8 @@ final class Markets implements Runnable {
         return reference().instruments().stream()
                 .map(listing -> withId(listing.id()))
                 .filter(market -> market.category().equals(category))
-                .filter(market -> !request.has("baseCoin") || market.baseCoin().equalsIgnoreCase(request.text("baseCoin")))
+                .filter(market ->
+                        !request.has("baseCoin") || market.baseCoin().equalsIgnoreCase(request.text("baseCoin")))
                 .map(Market::id)
                 .collect(Collectors.toSet());
     }
@@ -141,7 +147,10 @@ final class Markets implements Runnable {
             Market market = Market.of(listing, reference);
             numbered.put(market.id(), market);
             // A delisted book's symbol can be used again.
-            named.merge(market.symbol(), market, (one, other) -> other.listing().status() == InstrumentStatus.Delisted ? one : other);
+            named.merge(
+                    market.symbol(),
+                    market,
+                    (one, other) -> other.listing().status() == InstrumentStatus.Delisted ? one : other);
         }
         byId = numbered;
         listings = reference;

@@ -1,10 +1,25 @@
 package meridian.frontend.web;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import meridian.client.AccountFollower;
+import meridian.client.Response;
+import meridian.client.query.OwnOrder;
+import meridian.history.read.OrderState;
+import meridian.protocol.Envelope;
+import meridian.protocol.Quotes;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.OrderTriggeredDecoder;
+import meridian.protocol.sbe.StopReplacedDecoder;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+
 /** An account's open orders, kept up to date from its responses, which say only what has changed. */
 final class OpenOrders {
-    /** A quote's reference is beyond this. It is changed without a response, so it cannot be followed. */
-    private static final long HIGHEST_ORDER_REF = 100_000_000_000_000L;
-
     /** @param sequence that of the last record that a report has reflected */
     private record Open(OrderState state, long sequence) {}
 
@@ -14,7 +29,7 @@ final class OpenOrders {
     /** The responses must begin no later than the first of the reports. */
     OpenOrders(List<OwnOrder> reports, Markets markets) {
         for (OwnOrder report : reports) {
-            if (report.orderRef() < HIGHEST_ORDER_REF) {
+            if (!Quotes.isQuote(report.orderRef())) { // A quote changes without a response.
                 OrderState order = AccountDocuments.state(report, markets.withId(report.instrumentId()), 0);
                 orders.put(order.id(), new Open(order, report.sequence()));
             }
@@ -30,16 +45,25 @@ final class OpenOrders {
             orders.put(order.id(), new Open(order, 0));
             return order;
         } else if (response instanceof Response.OrderFilled fill) {
-            return change(sent, fill.orderRef(), order -> order.onFilled(timeNanos, fill.price(), fill.quantity(), fill.fee()));
+            return change(
+                    sent,
+                    fill.orderRef(),
+                    order -> order.onFilled(timeNanos, fill.price(), fill.quantity(), fill.fee()));
         } else if (response instanceof Response.OrderCancelled cancel) {
             return change(sent, cancel.orderRef(), order -> order.onCancelled(timeNanos, cancel.reason()));
-        } else if (response instanceof Response.OrderTriggered stop) {
+        } else if (Envelope.templateId(sent.message(), 0) == OrderTriggeredDecoder.TEMPLATE_ID) {
+            var stop = new OrderTriggeredDecoder().wrapAndApplyHeader(sent.message(), 0, header);
             return change(sent, stop.orderRef(), order -> order.onTriggered(timeNanos, stop.price(), stop.quantity()));
         } else if (response instanceof Response.OrderReplaced replace) {
             long triggerPrice = Envelope.templateId(sent.message(), 0) == StopReplacedDecoder.TEMPLATE_ID
-                    ? new StopReplacedDecoder().wrapAndApplyHeader(sent.message(), 0, header).triggerPrice()
+                    ? new StopReplacedDecoder()
+                            .wrapAndApplyHeader(sent.message(), 0, header)
+                            .triggerPrice()
                     : 0;
-            return change(sent, replace.orderRef(), order -> order.onReplaced(timeNanos, replace.price(), replace.quantity(), triggerPrice));
+            return change(
+                    sent,
+                    replace.orderRef(),
+                    order -> order.onReplaced(timeNanos, replace.price(), replace.quantity(), triggerPrice));
         }
         return null;
     }
@@ -58,15 +82,28 @@ final class OpenOrders {
     }
 
     private OrderState accepted(AccountFollower.Sent sent, Response.OrderAccepted order) {
-        OrderState.Terms terms = new OrderState.Terms(order.instrumentId(), order.side(), null, null, null, TriggerKind.None, TriggerSource.Mark, "");
+        OrderState.Terms terms = new OrderState.Terms(
+                order.instrumentId(), order.side(), null, null, null, TriggerKind.None, TriggerSource.Mark, "");
         long triggerPrice = 0;
         if (Envelope.templateId(sent.message(), 0) == ExtendedOrderAcceptedDecoder.TEMPLATE_ID) {
             var fields = new ExtendedOrderAcceptedDecoder().wrapAndApplyHeader(sent.message(), 0, header);
             triggerPrice = fields.triggerPrice();
             terms = new OrderState.Terms(
-                    order.instrumentId(), order.side(), fields.orderType(), fields.timeInForce(), fields.reduceOnly() == Flag.Yes,
-                    fields.triggerKind(), fields.triggerSource(), fields.tag());
+                    order.instrumentId(),
+                    order.side(),
+                    fields.orderType(),
+                    fields.timeInForce(),
+                    fields.reduceOnly() == Flag.Yes,
+                    fields.triggerKind(),
+                    fields.triggerSource(),
+                    fields.tag());
         }
-        return new OrderState(new OrderState.Id(sent.sessionId(), order.orderRef()), terms, order.timeNanos(), order.price(), order.quantity(), triggerPrice);
+        return new OrderState(
+                new OrderState.Id(sent.sessionId(), order.orderRef()),
+                terms,
+                order.timeNanos(),
+                order.price(),
+                order.quantity(),
+                triggerPrice);
     }
 }

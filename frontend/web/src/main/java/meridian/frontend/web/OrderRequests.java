@@ -1,6 +1,29 @@
 package meridian.frontend.web;
 
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.client.OrderName;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.CancelAccountOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * The API's requests about orders as the venue's. A field that would not be honoured is refused. That also keeps a body that was signed for
@@ -14,24 +37,38 @@ final class OrderRequests {
     private static final Pattern LINK_ID = Pattern.compile("[!-}][!-~]{0,35}");
     private static final Pattern ORDER_ID = Pattern.compile("([1-9][0-9]{0,5})-([1-9][0-9]{0,17})");
 
-    private static final Set<String> CREATE_FIELDS = fields(
-            "side orderType qty price timeInForce orderLinkId reduceOnly marketUnit smpType"
+    private static final Set<String> CREATE_FIELDS =
+            fields("side orderType qty price timeInForce orderLinkId reduceOnly marketUnit smpType"
                     + " triggerPrice triggerDirection triggerBy orderFilter positionIdx isLeverage closeOnTrigger");
 
     // The second half of each is what ccxt passes on beside the fields that it has made of it.
-    private static final Set<String> AMEND_FIELDS = fields(
-            "orderId orderLinkId qty price triggerPrice triggerBy" + " clientOrderId stopPrice stopLossPrice takeProfitPrice trigger stop triggerDirection");
-    private static final Set<String> CANCEL_FIELDS = fields("orderId orderLinkId orderFilter" + " clientOrderId trigger stop");
+    private static final Set<String> AMEND_FIELDS = fields("orderId orderLinkId qty price triggerPrice triggerBy"
+            + " clientOrderId stopPrice stopLossPrice takeProfitPrice trigger stop triggerDirection");
+    private static final Set<String> CANCEL_FIELDS =
+            fields("orderId orderLinkId orderFilter" + " clientOrderId trigger stop");
 
     static final Set<String> CANCEL_ALL_FIELDS = fields("baseCoin settleCoin orderFilter");
 
     private static final Map<String, Side> SIDES = Map.of("Buy", Side.Buy, "Sell", Side.Sell);
     private static final Map<String, OrderType> TYPES = Map.of("Limit", OrderType.Limit, "Market", OrderType.Market);
     private static final Map<String, TimeInForce> TIMES_IN_FORCE = Map.of(
-            "GTC", TimeInForce.GoodTillCancel, "IOC", TimeInForce.ImmediateOrCancel, "FOK", TimeInForce.FillOrKill, "PostOnly", TimeInForce.PostOnly);
+            "GTC",
+            TimeInForce.GoodTillCancel,
+            "IOC",
+            TimeInForce.ImmediateOrCancel,
+            "FOK",
+            TimeInForce.FillOrKill,
+            "PostOnly",
+            TimeInForce.PostOnly);
     private static final Map<String, SelfTradeRule> SELF_TRADE_RULES = Map.of(
-            "CancelMaker", SelfTradeRule.CancelResting, "CancelTaker", SelfTradeRule.CancelIncoming, "CancelBoth", SelfTradeRule.CancelBoth);
-    private static final Map<String, TriggerSource> SOURCES = Map.of("LastPrice", TriggerSource.LastTrade, "MarkPrice", TriggerSource.Mark);
+            "CancelMaker",
+            SelfTradeRule.CancelResting,
+            "CancelTaker",
+            SelfTradeRule.CancelIncoming,
+            "CancelBoth",
+            SelfTradeRule.CancelBoth);
+    private static final Map<String, TriggerSource> SOURCES =
+            Map.of("LastPrice", TriggerSource.LastTrade, "MarkPrice", TriggerSource.Mark);
     private static final Map<String, Boolean> FLAGS = Map.of("true", true, "false", false);
     private static final Map<String, Boolean> IS_RISING = Map.of("1", true, "2", false);
     private static final Map<String, Boolean> IS_QUOTE = Map.of("quoteCoin", true, "baseCoin", false);
@@ -91,13 +128,18 @@ final class OrderRequests {
         if (Stream.of("qty", "price", "triggerPrice").noneMatch(change::has)) {
             throw Refusal.badParameter("give qty, price or triggerPrice");
         }
-        return encode(new ReplaceAccountOrderEncoder(), request -> request.instrumentId((short) market.id())
-                .sessionId(order.sessionId())
-                .orderRef(order.orderRef())
-                .tag(order.tag())
-                .price(price(change, "price", market))
-                .quantity(change.has("qty") ? change.units("qty", market.listing().quantityDecimals()) : 0)
-                .triggerPrice(price(change, "triggerPrice", market)));
+        return encode(
+                new ReplaceAccountOrderEncoder(),
+                request -> request.instrumentId((short) market.id())
+                        .sessionId(order.sessionId())
+                        .orderRef(order.orderRef())
+                        .tag(order.tag())
+                        .price(price(change, "price", market))
+                        .quantity(
+                                change.has("qty")
+                                        ? change.units("qty", market.listing().quantityDecimals())
+                                        : 0)
+                        .triggerPrice(price(change, "triggerPrice", market)));
     }
 
     static UnsafeBuffer cancel(Query cancel, Market market, OrderName order) {
@@ -106,14 +148,18 @@ final class OrderRequests {
     }
 
     static UnsafeBuffer cancel(int instrumentId, OrderName order) {
-        return encode(new CancelAccountOrderEncoder(), request -> request.instrumentId((short) instrumentId)
-                .sessionId(order.sessionId())
-                .orderRef(order.orderRef())
-                .tag(order.tag()));
+        return encode(
+                new CancelAccountOrderEncoder(),
+                request -> request.instrumentId((short) instrumentId)
+                        .sessionId(order.sessionId())
+                        .orderRef(order.orderRef())
+                        .tag(order.tag()));
     }
 
     static UnsafeBuffer cancelAll(int instrumentId) {
-        return encode(new MassCancelEncoder(), request -> request.instrumentId((short) instrumentId).wholeAccount(Flag.Yes));
+        return encode(
+                new MassCancelEncoder(),
+                request -> request.instrumentId((short) instrumentId).wholeAccount(Flag.Yes));
     }
 
     /** Empty if the request names no order. */
@@ -125,12 +171,17 @@ final class OrderRequests {
             }
             return Optional.of(OrderName.of(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2))));
         }
-        return Stream.of("orderLinkId", "clientOrderId").filter(request::has).findFirst().map(field -> OrderName.tag(linkId(request, field)));
+        return Stream.of("orderLinkId", "clientOrderId")
+                .filter(request::has)
+                .findFirst()
+                .map(field -> OrderName.tag(linkId(request, field)));
     }
 
     private static String linkId(Query request, String field) {
         if (!LINK_ID.matcher(request.text(field)).matches()) {
-            throw Refusal.badParameter("orderLinkId has up to 36 printable ASCII characters and no space, and does not begin with " + UNNAMED);
+            throw Refusal.badParameter(
+                    "orderLinkId has up to 36 printable ASCII characters and no space, and does not begin with "
+                            + UNNAMED);
         }
         return request.text(field);
     }

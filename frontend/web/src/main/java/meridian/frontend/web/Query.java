@@ -1,7 +1,17 @@
 package meridian.frontend.web;
 
 import io.vertx.core.MultiMap;
+import io.vertx.core.json.JsonObject;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.client.Decimals;
 
 /** A request's parameters. Each accessor refuses a wrong one by saying what would be right. */
 record Query(MultiMap parameters) {
@@ -95,7 +105,9 @@ record Query(MultiMap parameters) {
         }
         Refusal foreign = Refusal.badParameter("cursor must be the nextPageCursor of an answer to this request");
         try {
-            long[] numbers = Stream.of(text("cursor").split("_", -1)).mapToLong(Long::parseLong).toArray();
+            long[] numbers = Stream.of(text("cursor").split("_", -1))
+                    .mapToLong(Long::parseLong)
+                    .toArray();
             if (numbers.length < leastNumbers) {
                 throw foreign;
             }

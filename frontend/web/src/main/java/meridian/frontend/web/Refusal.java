@@ -1,5 +1,10 @@
 package meridian.frontend.web;
 
+import io.vertx.core.json.JsonObject;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** A request that is not served, and what its sender is told. */
 final class Refusal extends RuntimeException {
     /** Without one the answer is plain text, which ccxt takes for an error that is worth a retry. */
@@ -62,7 +67,8 @@ final class Refusal extends RuntimeException {
     }
 
     static Refusal unknownOutcome() {
-        return new Refusal(504, UNKNOWN_OUTCOME, "the outcome is not known; send the request again, with the same orderLinkId");
+        return new Refusal(
+                504, UNKNOWN_OUTCOME, "the outcome is not known; send the request again, with the same orderLinkId");
     }
 
     /** Any other failure is this server's own fault, after which nothing can be said of the request. */

@@ -1,8 +1,19 @@
 package meridian.frontend.web;
 
+import io.vertx.core.json.JsonObject;
+import meridian.client.RejectionText;
+import meridian.client.Response;
+
 /** The venue's rejections under the API's codes. */
 final class Rejections {
+    private static final int DUPLICATE = 110_072;
+
     private Rejections() {}
+
+    /** Whether its sender will take the request as not carried out, and not send it again. */
+    static boolean isFinal(Refusal refusal) {
+        return refusal.httpStatus == 200 && refusal.retCode != DUPLICATE && refusal.retCode != Refusal.TOO_MANY;
+    }
 
     static Refusal noSuchOrder() {
         return Refusal.rejected(110_001, "the account has no such open order on this book");
@@ -12,15 +23,18 @@ final class Rejections {
     static Refusal of(Response.Rejected rejection, RejectionText notation) {
         String text = notation.of(rejection);
         return switch (rejection.reason()) {
-            case DeadlinePassed, Overloaded, LoginEnded, CancelUnfinished, RejectedByOperator -> Refusal.notCarriedOut();
-            case RateLimit -> Refusal.rejected(10_006, text);
+            case DeadlinePassed, Overloaded, LoginEnded, CancelUnfinished, RejectedByOperator ->
+                Refusal.notCarriedOut();
+            case RateLimit -> Refusal.rejected(Refusal.TOO_MANY, text);
             case SessionDisabled -> Refusal.revokedKey();
             case NotPermitted -> Refusal.rejected(10_005, "this key may only read");
             case AccountBlocked -> Refusal.rejected(10_008, text);
             case UnknownOrder -> noSuchOrder();
             case DuplicateTag -> {
                 String orderId = AccountDocuments.orderId((int) rejection.allowed(), rejection.actual());
-                yield Refusal.rejected(110_072, "this orderLinkId, or this very request, has already made the order " + orderId)
+                yield Refusal.rejected(
+                                DUPLICATE,
+                                "this orderLinkId, or this very request, has already made the order " + orderId)
                         .with(JsonObject.of("orderId", orderId));
             }
             case InsufficientFunds -> Refusal.rejected(170_131, text);

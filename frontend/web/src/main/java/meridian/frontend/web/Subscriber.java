@@ -3,7 +3,6 @@ package meridian.frontend.web;
 import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.json.DecodeException;
 import io.vertx.core.json.Json;
-import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,5 +77,4 @@ final class Subscriber extends Conversation {
         }
         return snapshots;
     }
-
 }

@@ -1,6 +1,14 @@
 package meridian.frontend.web;
 
 import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.json.JsonArray;
+import io.vertx.core.json.JsonObject;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** A WebSocket that takes orders. It signs once, and each request then carries only its time. */
 final class TradeConversation extends Conversation {
@@ -30,18 +38,25 @@ final class TradeConversation extends Conversation {
         try {
             JsonObject request = JsonText.object(text.getBytes(StandardCharsets.UTF_8));
             String operation = String.valueOf(request.getValue("op"));
-            answer.put("op", operation.equals("ping") ? "pong" : operation).put("reqId", Objects.toString(request.getValue("reqId"), ""));
+            answer.put("op", operation.equals("ping") ? "pong" : operation)
+                    .put("reqId", Objects.toString(request.getValue("reqId"), ""));
             result = Future.fromCompletionStage(carryOut(operation, request), context);
         } catch (Refusal refusal) {
             result = Future.failedFuture(refusal);
         }
         result.onComplete(
-                data -> send(answer.put("retCode", 0).put("retMsg", "OK").put("data", data).encode()),
+                data -> send(answer.put("retCode", 0)
+                        .put("retMsg", "OK")
+                        .put("data", data)
+                        .encode()),
                 failure -> {
                     Refusal refusal = Refusal.of(failure);
                     // Here there is no status 503, and only this code has ccxt treat an error as one that passes.
                     int retCode = refusal.retCode == Refusal.NO_CODE ? Refusal.TOO_MANY : refusal.retCode;
-                    send(answer.put("retCode", retCode).put("retMsg", refusal.getMessage()).put("data", refusal.result).encode());
+                    send(answer.put("retCode", retCode)
+                            .put("retMsg", refusal.getMessage())
+                            .put("data", refusal.result)
+                            .encode());
                 });
     }
 
@@ -64,7 +79,10 @@ final class TradeConversation extends Conversation {
                     throw Refusal.badParameter("a request has a header, and args with one object");
                 }
                 Keyring.requireFresh(Query.of(header));
-                return api.trading().carryOut(operation.substring(ORDER.length()), new Trading.Instruction(key, Query.of(fields), "", receivedNanos));
+                return api.trading()
+                        .carryOut(
+                                operation.substring(ORDER.length()),
+                                new Trading.Instruction(key, Query.of(fields), "", receivedNanos));
             }
             default -> throw Refusal.badParameter("op must be auth, order.create, order.amend, order.cancel or ping");
         }

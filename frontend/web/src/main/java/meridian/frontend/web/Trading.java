@@ -1,6 +1,21 @@
 package meridian.frontend.web;
 
+import io.vertx.core.json.JsonObject;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.client.OrderName;
+import meridian.client.RejectionText;
+import meridian.client.Response;
+import meridian.client.query.OwnOrder;
+import meridian.client.query.QueryClient;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The requests that change an account's orders. Nothing here blocks. */
 record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQueries queries, AcceptanceTimes accepted) {
@@ -27,8 +42,11 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
             String tag = OrderRequests.tag(fields, instruction.signature());
             return send(instruction, OrderRequests.create(fields, market, tag, () -> lastPrice(market)), market, tag);
         }
-        OrderName order = OrderRequests.name(fields).orElseThrow(() -> Refusal.badParameter("give orderId or orderLinkId"));
-        UnsafeBuffer request = operation.equals("amend") ? OrderRequests.amend(fields, market, order) : OrderRequests.cancel(fields, market, order);
+        OrderName order =
+                OrderRequests.name(fields).orElseThrow(() -> Refusal.badParameter("give orderId or orderLinkId"));
+        UnsafeBuffer request = operation.equals("amend")
+                ? OrderRequests.amend(fields, market, order)
+                : OrderRequests.cancel(fields, market, order);
         return send(instruction, request, market, order.tag());
     }
 
@@ -41,7 +59,8 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         return sessions.send(instruction.key(), request, instruction.receivedNanos());
     }
 
-    private CompletableFuture<JsonObject> send(Instruction instruction, UnsafeBuffer request, Market market, String tag) {
+    private CompletableFuture<JsonObject> send(
+            Instruction instruction, UnsafeBuffer request, Market market, String tag) {
         int sessionId = instruction.key().sessionId();
         return send(instruction, request).thenApply(outcome -> {
             if (outcome instanceof Response.OrderAccepted order) {
@@ -65,7 +84,8 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         if (!fields.has("side") && rejection.reason() == RejectReason.InsufficientFunds) {
             return RejectionText.IN_UNITS;
         }
-        return RejectionText.forOrder(markets.reference(), market.id(), fields.has("side") ? Side.valueOf(fields.text("side")) : Side.Buy);
+        return RejectionText.forOrder(
+                markets.reference(), market.id(), fields.has("side") ? Side.valueOf(fields.text("side")) : Side.Buy);
     }
 
     /** Orders are cancelled one by one, so that the answer names none that was filled instead. A mass cancel then takes any others. */
@@ -75,54 +95,69 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         OrderFilter filter = OrderFilter.of(instruction.fields());
         Function<QueryClient, List<OwnOrder>> listing = venue -> AccountEndpoints.openOrders(venue, bookIds, filter);
         if (!filter.equals(OrderFilter.ALL)) {
-            // A cancel of nothing gives the list a record to reflect, which is later than any order that has been acknowledged.
-            return send(instruction, OrderRequests.cancel(0, OrderName.of(instruction.key().sessionId(), 0)))
+            // A cancel of nothing gives the list a record to reflect, which is later than any order that has been
+            // acknowledged.
+            return send(
+                            instruction,
+                            OrderRequests.cancel(
+                                    0, OrderName.of(instruction.key().sessionId(), 0)))
                     .thenCompose(outcome -> queries.ask(instruction.key(), listing))
                     .thenCompose(orders -> cancel(instruction, orders, Set.of()));
         }
         return queries.ask(instruction.key(), listing)
                 .completeOnTimeout(List.of(), LISTING_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(unanswered -> List.of())
-                .thenCompose(orders -> cancel(instruction, orders.stream().limit(MOST_LISTED).toList(), bookIds));
+                .thenCompose(orders ->
+                        cancel(instruction, orders.stream().limit(MOST_LISTED).toList(), bookIds));
     }
 
-    private CompletableFuture<JsonObject> cancel(Instruction instruction, List<OwnOrder> orders, Set<Integer> wholeBooks) {
+    private CompletableFuture<JsonObject> cancel(
+            Instruction instruction, List<OwnOrder> orders, Set<Integer> wholeBooks) {
         List<CompletableFuture<Boolean>> cancels = Stream.concat(
                         orders.stream().map(order -> OrderRequests.cancel(order.instrumentId(), order.name())),
                         wholeBooks.stream().map(OrderRequests::cancelAll))
-                .map(request -> send(instruction, request).thenApply(Trading::hasCancelled))
+                .map(request ->
+                        send(instruction, request).thenApply(outcome -> hasCancelled(outcome, instruction.fields())))
                 .toList();
-        return CompletableFuture.allOf(cancels.toArray(CompletableFuture<?>[]::new)).handle((all, failure) -> {
-            if (failure != null) {
-                throw worstOf(cancels);
-            }
-            List<JsonObject> names = IntStream.range(0, orders.size())
-                    .filter(index -> cancels.get(index).join())
-                    .mapToObj(orders::get)
-                    .map(order -> AccountDocuments.names(order.sessionId(), order.orderRef(), order.tag()))
-                    .toList();
-            return JsonObject.of("list", names, "success", "1");
-        });
+        return CompletableFuture.allOf(cancels.toArray(CompletableFuture<?>[]::new))
+                .handle((all, failure) -> {
+                    if (failure != null) {
+                        throw worstOf(cancels);
+                    }
+                    List<JsonObject> names = IntStream.range(0, orders.size())
+                            .filter(index -> cancels.get(index).join())
+                            .mapToObj(orders::get)
+                            .map(order -> AccountDocuments.names(order.sessionId(), order.orderRef(), order.tag()))
+                            .toList();
+                    return JsonObject.of("list", names, "success", "1");
+                });
     }
 
     /** A refusal would say that nothing was cancelled, so it stands only if every part has had one. */
     private static Refusal worstOf(List<CompletableFuture<Boolean>> cancels) {
         List<Refusal> refusals = cancels.stream()
                 .filter(CompletableFuture::isCompletedExceptionally)
-                .map(cancel -> cancel.handle((done, failure) -> Refusal.of(failure)).join())
+                .map(cancel ->
+                        cancel.handle((done, failure) -> Refusal.of(failure)).join())
                 .toList();
-        boolean didNothing = refusals.size() == cancels.size() && refusals.stream().noneMatch(Refusal::leavesOutcomeUnknown);
+        boolean didNothing =
+                refusals.size() == cancels.size() && refusals.stream().noneMatch(Refusal::leavesOutcomeUnknown);
         return didNothing ? refusals.get(0) : Refusal.unknownOutcome();
     }
 
     /** A cancel is over the rate limit, or blocked, only if it finds nothing to cancel. */
-    private static boolean hasCancelled(Response outcome) {
+    private static boolean hasCancelled(Response outcome, Query request) {
         if (!(outcome instanceof Response.Rejected rejection)) {
             return true;
         }
-        return switch (rejection.reason()) {
-            case UnknownOrder, RateLimit, AccountBlocked -> false;
-            default -> throw Rejections.of(rejection, RejectionText.IN_UNITS);
+        boolean isHarmless = switch (rejection.reason()) {
+            case UnknownOrder, RateLimit, AccountBlocked -> true;
+            case InstrumentNotOpen -> !request.has("symbol");
+            default -> false;
         };
+        if (!isHarmless) {
+            throw Rejections.of(rejection, RejectionText.IN_UNITS);
+        }
+        return false;
     }
 }

@@ -1,5 +1,16 @@
 package meridian.frontend.web;
 
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Duty;
+import meridian.platform.net.ClientNetwork;
+
 /** One thread with the connections of many keys to the venue. */
 final class VenueThread implements Runnable, Executor {
     /** For heartbeats and timeouts. Requests and responses do not wait for it. */
@@ -38,7 +49,9 @@ final class VenueThread implements Runnable, Executor {
     @Override
     public void run() {
         try (network) {
-            for (long roundNanos = System.nanoTime(); !Thread.currentThread().isInterrupted(); network.poll(ROUND_NANOS)) {
+            for (long roundNanos = System.nanoTime();
+                    !Thread.currentThread().isInterrupted();
+                    network.poll(ROUND_NANOS)) {
                 for (int left = tasks.size(); left > 0; left--) {
                     tasks.remove().run();
                 }

@@ -3,6 +3,7 @@ package meridian.frontend.web;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -49,6 +50,7 @@ public final class Web implements AutoCloseable {
         AcceptanceTimes accepted = new AcceptanceTimes();
         return new PrivateApi(
                 new Keyring(settings),
+                new SpentSignatures(),
                 new Trading(markets, books, new KeySessions(orderThread, gateways), queries, accepted),
                 new AccountEndpoints(markets, books, history, accepted),
                 queries,

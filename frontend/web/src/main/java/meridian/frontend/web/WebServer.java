@@ -2,6 +2,7 @@ package meridian.frontend.web;
 
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -14,12 +15,9 @@ import io.vertx.core.net.PemKeyCertOptions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Function;
 
 /** One of the threads that serve HTTP, with the connections that it has been dealt. It never blocks. */
 final class WebServer extends VerticleBase {
@@ -38,7 +36,7 @@ final class WebServer extends VerticleBase {
     private volatile HttpServer server;
 
     WebServer(WebSettings settings, Endpoints endpoints, PrivateApi api, Callers callers, Executor historyThreads) {
- this.api = api;
+        this.api = api;
         this.callers = callers;
         this.settings = settings;
         this.endpoints = endpoints;
@@ -49,7 +47,9 @@ final class WebServer extends VerticleBase {
     @Override
     public Future<?> start() {
         HttpServerOptions options = new HttpServerOptions()
-                .setHttp2ClearTextEnabled(false).setHandle100ContinueAutomatically(true).setMaxInitialLineLength(MOST_MESSAGE_BYTES)
+                .setHttp2ClearTextEnabled(false)
+                .setHandle100ContinueAutomatically(true)
+                .setMaxInitialLineLength(MOST_MESSAGE_BYTES)
                 .setReadIdleTimeout(SILENCE_SECONDS)
                 .setWriteIdleTimeout(SILENCE_SECONDS)
                 .setMaxWebSocketFrameSize(MOST_MESSAGE_BYTES)
@@ -143,7 +143,8 @@ final class WebServer extends VerticleBase {
             default -> null;
         };
         if (conversation != null) {
-            request.toWebSocket().onSuccess(socket -> onSocket(socket, request.connection(), conversation.apply(socket)));
+            request.toWebSocket()
+                    .onSuccess(socket -> onSocket(socket, request.connection(), conversation.apply(socket)));
             return;
         }
         Query query = queryOf(request);

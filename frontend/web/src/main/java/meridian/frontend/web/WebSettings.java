@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import meridian.client.keys.MasterKey;
 import meridian.history.sql.Database;
 import meridian.platform.Keys;
 import meridian.platform.net.ClientNetwork;
@@ -22,11 +23,11 @@ public record WebSettings(
         long clusterId,
         int threads,
         int requestsPerSecond,
- int ordersPerSecond,
+        int ordersPerSecond,
         int connectionsPerAddress) {
     public record Login(
             Supplier<ClientNetwork> networks,
-List<InetSocketAddress> orders,
+            List<InetSocketAddress> orders,
             List<InetSocketAddress> feeds,
             List<InetSocketAddress> queries,
             int sessionId,

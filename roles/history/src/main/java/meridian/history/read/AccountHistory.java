@@ -1,7 +1,5 @@
 package meridian.history.read;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,11 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.history.sql.Sql;
 import meridian.protocol.sbe.CancelReason;
-import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.Side;
@@ -27,7 +26,10 @@ public record AccountHistory(Sql sql, int accountId) {
     public record Books(Set<Integer> instrumentIds) {
         /** No instrument has the ID 0, which keeps the list from being empty. */
         private String condition() {
-            return instrumentIds.stream().sorted().map(id -> ", " + id).collect(Collectors.joining("", "instrument_id in (0", ")"));
+            return instrumentIds.stream()
+                    .sorted()
+                    .map(id -> ", " + id)
+                    .collect(Collectors.joining("", "instrument_id in (0", ")"));
         }
     }
 
@@ -118,8 +120,16 @@ public record AccountHistory(Sql sql, int accountId) {
 
     /** 0 if the history lacks it. */
     public long acceptedNanos(OrderState.Id id) throws SQLException {
-        return sql.list("select time_nanos from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
-                        row -> row.getLong(1), accountId, id.sessionId(), id.orderRef()).stream().findFirst().orElse(0L);
+        return sql
+                .list(
+                        "select time_nanos from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
+                        row -> row.getLong(1),
+                        accountId,
+                        id.sessionId(),
+                        id.orderRef())
+                .stream()
+                .findFirst()
+                .orElse(0L);
     }
 
     public Optional<OrderState.Id> newestWithTag(String tag) throws SQLException {

@@ -1,7 +1,6 @@
 package meridian.history.read;
 
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.Side;
@@ -62,7 +61,7 @@ public final class OrderState {
     public void onFilled(long timeNanos, long fillPrice, long fillQuantity, long fee) {
         changedNanos = Math.max(changedNanos, timeNanos);
         filledQuantity += fillQuantity;
-filledValue = filledValue.add(BigDecimal.valueOf(fillPrice).multiply(BigDecimal.valueOf(fillQuantity)));
+        filledValue = filledValue.add(BigDecimal.valueOf(fillPrice).multiply(BigDecimal.valueOf(fillQuantity)));
         if (fees != null) {
             fees += fee;
         }

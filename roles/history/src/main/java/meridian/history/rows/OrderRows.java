@@ -9,18 +9,17 @@ import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
-import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
-import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.StopReplacedDecoder;
 import meridian.protocol.sbe.TriggerKind;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
-/** The events in the lives of orders. What a response does not repeat is read from the request of its record. */
+/** The events in the lives of orders. */
 final class OrderRows {
     private final IntUnaryOperator accountOfSession;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final NewOrderDecoder order = new NewOrderDecoder();
-    private final ReplaceStopDecoder replace = new ReplaceStopDecoder();
+    private final StopReplacedDecoder stopReplaced = new StopReplacedDecoder();
     private final OrderAcceptedDecoder accepted = new OrderAcceptedDecoder();
     private final ExtendedOrderAcceptedDecoder extended = new ExtendedOrderAcceptedDecoder();
     private final OrderTriggeredDecoder triggered = new OrderTriggeredDecoder();
@@ -31,23 +30,25 @@ final class OrderRows {
         this.accountOfSession = accountOfSession;
     }
 
+    /** Only its request has all of a plain order's terms. */
     void onAccepted(Batch batch, int sessionId, DirectBuffer response, int offset, DirectBuffer request) {
-        readStart(accepted, response, offset);
-        readStart(order, request, 0);
-        Rows row = event(batch, sessionId, accepted.clientOrderId(), "Accepted")
-                .add(accepted.quantity())
-                .add(accepted.price())
-                .add(accepted.instrumentId())
-                .add(accepted.side())
+        order.wrapAndApplyHeader(request, 0, header);
+        acceptance(batch, sessionId, response, offset)
                 .add(order.orderType())
                 .add(order.timeInForce())
                 .addNulls(1)
-                .add(order.reduceOnlyRaw());
-        if (Envelope.templateId(response, offset) == OrderAcceptedDecoder.TEMPLATE_ID) {
-            row.addNulls(4);
-            return;
-        }
-        if (extended.wrapAndApplyHeader(response, offset, header).triggerKind() == TriggerKind.None) {
+                .add(order.reduceOnlyRaw())
+                .addNulls(4);
+    }
+
+    void onExtendedAccepted(Batch batch, int sessionId, DirectBuffer response, int offset) {
+        extended.wrapAndApplyHeader(response, offset, header);
+        Rows row = acceptance(batch, sessionId, response, offset)
+                .add(extended.orderType())
+                .add(extended.timeInForce())
+                .addNulls(1)
+                .add(extended.reduceOnlyRaw());
+        if (extended.triggerKind() == TriggerKind.None) {
             row.addNulls(3);
         } else {
             row.add(extended.triggerPrice()).add(extended.triggerKind()).add(extended.triggerSource());
@@ -67,18 +68,19 @@ final class OrderRows {
                 .addNulls(10);
     }
 
-    void onReplaced(Batch batch, int sessionId, DirectBuffer response, int offset, DirectBuffer request) {
+    void onReplaced(Batch batch, int sessionId, DirectBuffer response, int offset) {
         readStart(replaced, response, offset);
-        long triggerPrice = switch (Envelope.templateId(request, 0)) {
-            case ReplaceStopDecoder.TEMPLATE_ID, ReplaceAccountOrderDecoder.TEMPLATE_ID ->
-                readStart(replace, request, 0).triggerPrice();
-            default -> 0;
-        };
+        boolean isStop = Envelope.templateId(response, offset) == StopReplacedDecoder.TEMPLATE_ID;
         event(batch, sessionId, replaced.orderRef(), "Replaced")
                 .add(replaced.quantity())
                 .add(replaced.price())
                 .addNulls(6)
-                .add(triggerPrice == 0 ? Rows.NULL : triggerPrice)
+                .add(
+                        isStop
+                                ? stopReplaced
+                                        .wrapAndApplyHeader(response, offset, header)
+                                        .triggerPrice()
+                                : Rows.NULL)
                 .addNulls(3);
     }
 
@@ -89,6 +91,15 @@ final class OrderRows {
                 .addNulls(5)
                 .add(cancelled.reason())
                 .addNulls(5);
+    }
+
+    private Rows acceptance(Batch batch, int sessionId, DirectBuffer response, int offset) {
+        readStart(accepted, response, offset);
+        return event(batch, sessionId, accepted.clientOrderId(), "Accepted")
+                .add(accepted.quantity())
+                .add(accepted.price())
+                .add(accepted.instrumentId())
+                .add(accepted.side());
     }
 
     /** For the decoder's own message, or one that begins as that does. */

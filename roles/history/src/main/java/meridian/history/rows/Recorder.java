@@ -15,6 +15,7 @@ import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
+import meridian.protocol.sbe.StopReplacedDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -88,9 +89,10 @@ public final class Recorder implements RecordHandler {
 
     private void addRows(int key, DirectBuffer message, int offset) {
         switch (Envelope.templateId(message, offset)) {
-            case OrderAcceptedDecoder.TEMPLATE_ID, ExtendedOrderAcceptedDecoder.TEMPLATE_ID ->
-                orders.onAccepted(batch, key, message, offset, request);
-            case OrderReplacedDecoder.TEMPLATE_ID -> orders.onReplaced(batch, key, message, offset, request);
+            case ExtendedOrderAcceptedDecoder.TEMPLATE_ID -> orders.onExtendedAccepted(batch, key, message, offset);
+            case OrderAcceptedDecoder.TEMPLATE_ID -> orders.onAccepted(batch, key, message, offset, request);
+            case OrderReplacedDecoder.TEMPLATE_ID, StopReplacedDecoder.TEMPLATE_ID ->
+                orders.onReplaced(batch, key, message, offset);
             case OrderTriggeredDecoder.TEMPLATE_ID -> orders.onTriggered(batch, key, message, offset);
             case OrderCancelledDecoder.TEMPLATE_ID -> orders.onCancelled(batch, key, message, offset);
             case OrderFilledDecoder.TEMPLATE_ID -> trades.onFilled(batch, key, message, offset);

@@ -1,11 +1,25 @@
 package meridian.harness.web;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
 
 /** Many WebSockets on one thread. All read all that they are sent, but only some look at it, or the clients would be what is measured. */
 final class Audience implements Runnable {
-    private static final String UPGRADE = "GET %s HTTP/1.1\r\nHost: venue\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+    private static final String UPGRADE =
+            "GET %s HTTP/1.1\r\nHost: venue\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                    + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
     private static final String TRADE_TIME = "\"T\":";
     private static final int TIME_DIGITS = 13;
     private static final int FINAL_FRAME = 0x80;
@@ -44,12 +58,15 @@ final class Audience implements Runnable {
             throw new IOException("a subscriber is refused: " + status);
         }
         for (String request : requests) {
-            ByteBuffer frame = ByteBuffer.allocate(request.length() + Long.BYTES).put((byte) (FINAL_FRAME | 1));
+            ByteBuffer frame =
+                    ByteBuffer.allocate(request.length() + Long.BYTES).put((byte) (FINAL_FRAME | 1));
             frame.put((byte) (0x80 | Math.min(request.length(), LONG_FRAME)));
             if (request.length() >= LONG_FRAME) {
                 frame.putShort((short) request.length());
             }
-            socket.write(frame.putInt(0).put(request.getBytes(StandardCharsets.US_ASCII)).flip()); // Its mask is 0.
+            socket.write(frame.putInt(0)
+                    .put(request.getBytes(StandardCharsets.US_ASCII))
+                    .flip()); // Its mask is 0.
         }
         socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, listener);
     }
@@ -58,7 +75,8 @@ final class Audience implements Runnable {
     public void run() {
         try {
             while (!Thread.currentThread().isInterrupted()) {
-                // A thread that waited in the selector would have to be woken by the server's writes, as no distant client has.
+                // A thread that waited in the selector would have to be woken by the server's writes, as no distant
+                // client has.
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
                 selector.selectNow();
                 for (SelectionKey ready : selector.selectedKeys()) {
@@ -112,7 +130,8 @@ final class Audience implements Runnable {
         listener.newOrders.addAndGet(places(message, "\"orderStatus\":\"New\"").count());
         places(message, TRADE_TIME).map(at -> at + TRADE_TIME.length()).forEach(at -> {
             listener.trades.incrementAndGet();
-            tradeMillis.recordValue(Math.max(0, System.currentTimeMillis() - Long.parseLong(message, at, at + TIME_DIGITS, 10)));
+            tradeMillis.recordValue(
+                    Math.max(0, System.currentTimeMillis() - Long.parseLong(message, at, at + TIME_DIGITS, 10)));
         });
     }
 

@@ -1,5 +1,23 @@
 package meridian.harness.web;
 
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import meridian.client.Decimals;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -49,7 +67,8 @@ final class SignedOrders {
         this.books = books;
         accepted = new long[keys.size()];
         while (free.size() < CONNECTIONS) {
-            Connection connection = new Connection(SocketChannel.open(server).setOption(StandardSocketOptions.TCP_NODELAY, true));
+            Connection connection =
+                    new Connection(SocketChannel.open(server).setOption(StandardSocketOptions.TCP_NODELAY, true));
             connection.socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, connection);
             free.add(connection);
         }
@@ -61,13 +80,16 @@ final class SignedOrders {
         long nextNanos = System.nanoTime();
         long endNanos = nextNanos + TimeUnit.SECONDS.toNanos(seconds);
         while (nextNanos - endNanos < 0 || free.size() < CONNECTIONS || !due.isEmpty()) {
-            for (; System.nanoTime() - nextNanos >= 0 && nextNanos - endNanos < 0; nextNanos += (long) (random.nextExponential() * 1e9 / perSecond)) {
+            for (;
+                    System.nanoTime() - nextNanos >= 0 && nextNanos - endNanos < 0;
+                    nextNanos += (long) (random.nextExponential() * 1e9 / perSecond)) {
                 due.add(order(nextNanos));
             }
             while (!due.isEmpty() && !free.isEmpty()) {
                 Connection connection = free.remove();
                 connection.request = due.remove();
-                connection.socket.write(keys.get(connection.request.key()).post(connection.request.path(), connection.request.body()));
+                connection.socket.write(
+                        keys.get(connection.request.key()).post(connection.request.path(), connection.request.body()));
             }
             if (selector.selectNow() == 0) {
                 LockSupport.parkNanos(NAP_NANOS);
@@ -89,9 +111,11 @@ final class SignedOrders {
         int draw = random.nextInt(100);
         boolean rests = draw >= 75;
         int behindCents = draw < 5 ? -50 : rests ? 1 + random.nextInt(50) : 0;
-        String names = "{\"category\":\"" + book.category() + "\",\"symbol\":\"" + book.symbol() + "\",\"orderLinkId\":\"order-" + ++orders + "\"";
-        String body = names + ",\"side\":\"" + (buys ? "Buy" : "Sell") + "\",\"orderType\":\"Limit\",\"timeInForce\":\"" + (rests ? "GTC" : "IOC")
-                + "\",\"qty\":\"" + book.quantity() + "\",\"price\":\"" + Decimals.format(book.midCents() + (buys ? -behindCents : behindCents), 2) + "\"}";
+        String names = "{\"category\":\"" + book.category() + "\",\"symbol\":\"" + book.symbol()
+                + "\",\"orderLinkId\":\"order-" + ++orders + "\"";
+        String body = names + ",\"side\":\"" + (buys ? "Buy" : "Sell") + "\",\"orderType\":\"Limit\",\"timeInForce\":\""
+                + (rests ? "GTC" : "IOC") + "\",\"qty\":\"" + book.quantity() + "\",\"price\":\""
+                + Decimals.format(book.midCents() + (buys ? -behindCents : behindCents), 2) + "\"}";
         return new Request(key, "/v5/order/create", body, rests ? names + "}" : null, dueNanos);
     }
 
@@ -99,7 +123,8 @@ final class SignedOrders {
         if (connection.socket.read(connection.received) < 0) {
             throw new EOFException("the server has closed a connection, after " + failures);
         }
-        String answer = new String(connection.received.array(), 0, connection.received.position(), StandardCharsets.US_ASCII);
+        String answer =
+                new String(connection.received.array(), 0, connection.received.position(), StandardCharsets.US_ASCII);
         String body = answer.substring(Math.min(answer.length(), answer.indexOf("\r\n\r\n") + 4));
         if (answer.contains("content-length: " + body.length() + "\r\n")) {
             onAnswer(connection.request, body);

@@ -1,5 +1,9 @@
 package meridian.harness.web;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -20,9 +24,11 @@ final class Signer {
     /** The whole HTTP request. */
     ByteBuffer post(String path, String body) {
         long nowMillis = System.currentTimeMillis();
-        String request = "POST " + path + " HTTP/1.1\r\nHost: venue\r\nContent-Type: application/json\r\nX-BAPI-API-KEY: " + key
-                + "\r\nX-BAPI-TIMESTAMP: " + nowMillis + "\r\nX-BAPI-RECV-WINDOW: 5000\r\nX-BAPI-SIGN: " + sign(nowMillis + key + "5000" + body)
-                + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        String request =
+                "POST " + path + " HTTP/1.1\r\nHost: venue\r\nContent-Type: application/json\r\nX-BAPI-API-KEY: " + key
+                        + "\r\nX-BAPI-TIMESTAMP: " + nowMillis + "\r\nX-BAPI-RECV-WINDOW: 5000\r\nX-BAPI-SIGN: "
+                        + sign(nowMillis + key + "5000" + body)
+                        + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
         return ByteBuffer.wrap(request.getBytes(StandardCharsets.US_ASCII));
     }
 

@@ -1,12 +1,36 @@
 package meridian.harness.web;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.client.OperatorClient;
 import meridian.client.Order;
+import meridian.client.References;
+import meridian.client.TraderClient;
+import meridian.client.keys.ApiKey;
+import meridian.client.keys.MasterKey;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.MasterKeyFile;
 import meridian.operator.venue.Venue;
-import org.HdrHistogram.ConcurrentHistogram;
+import meridian.platform.Daemons;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -44,7 +68,8 @@ public final class WebLoad {
 
     /** The arguments are the cluster's directory, the server's URL and process ID, orders a second, subscribers and seconds. */
     public static void main(String[] arguments) throws Exception {
-        WebLoad load = new WebLoad(LocalCluster.attach(Path.of(arguments[0]), any -> Launch.supervised()), URI.create(arguments[1]));
+        WebLoad load = new WebLoad(
+                LocalCluster.attach(Path.of(arguments[0]), any -> Launch.supervised()), URI.create(arguments[1]));
         int[] numbers = Stream.of(arguments).skip(2).mapToInt(Integer::parseInt).toArray();
         load.openAccounts();
         load.subscribe(numbers[2]);
@@ -60,7 +85,8 @@ public final class WebLoad {
                 Venue.outcome(operator.openAccount(id, ExampleVenue.CLEARING, 10_000, 0));
                 Venue.outcome(operator.openApiKey(key, master.secretOf(key), id, false, 0, 1));
                 for (int assetId = 1; assetId <= 3; assetId++) {
-                    Venue.outcome(operator.deposit(id, assetId, 1_000_000_000_000L, References.of("web " + id + " asset " + assetId)));
+                    Venue.outcome(operator.deposit(
+                            id, assetId, 1_000_000_000_000L, References.of("web " + id + " asset " + assetId)));
                 }
                 keys.add(new Signer(key.toString(), master.secretOf(key)));
             }
@@ -71,14 +97,19 @@ public final class WebLoad {
     private void subscribe(int subscribers) throws IOException {
         while (audiences.size() < AUDIENCES) {
             audiences.add(new Audience(server, tradeMillis));
-            new Daemons("audience").newThread(audiences.get(audiences.size() - 1)).start();
+            new Daemons("audience")
+                    .newThread(audiences.get(audiences.size() - 1))
+                    .start();
         }
         String subscribe = "{\"op\":\"subscribe\",\"args\":[\"%s\",\"%s\"]}";
         for (int index = 0; index < subscribers; index++) {
             Audience audience = audiences.get(index / BOOKS.size() % AUDIENCES);
             if (index < KEYS) {
                 ofKeys.add(new Audience.Listener());
-                audience.join("/v5/private", List.of(keys.get(index).auth(), subscribe.formatted("order", "execution")), ofKeys.get(index));
+                audience.join(
+                        "/v5/private",
+                        List.of(keys.get(index).auth(), subscribe.formatted("order", "execution")),
+                        ofKeys.get(index));
                 continue;
             }
             SignedOrders.Book book = BOOKS.get(ThreadLocalRandom.current().nextInt(BOOKS.size()));
@@ -86,7 +117,10 @@ public final class WebLoad {
             if (listener != null) {
                 ofBooks.computeIfAbsent(book, first -> new ArrayList<>()).add(listener);
             }
-            audience.join("/v5/public/" + book.category(), List.of(subscribe.formatted("publicTrade." + book.symbol(), "orderbook.50." + book.symbol())), listener);
+            audience.join(
+                    "/v5/public/" + book.category(),
+                    List.of(subscribe.formatted("publicTrade." + book.symbol(), "orderbook.50." + book.symbol())),
+                    listener);
         }
         if (!soon(() -> ofKeys.stream().allMatch(listener -> listener.successes.get() == 2))) {
             throw new IOException("not every key's subscription has succeeded");
@@ -99,7 +133,8 @@ public final class WebLoad {
         new Daemons("direct").newThread(() -> orderDirectly(directNanos)).start();
         for (int step = 1; step <= WARM_UP_STEPS; step++) {
             orders.run(perSecond * step / WARM_UP_STEPS, WARM_UP_STEP_SECONDS);
-            orders.failures.forEach((answer, count) -> System.out.printf("While warming up, %,d were answered %s%n", count, answer));
+            orders.failures.forEach(
+                    (answer, count) -> System.out.printf("While warming up, %,d were answered %s%n", count, answer));
         }
         directNanos.reset();
         tradeMillis.reset();
@@ -124,9 +159,16 @@ public final class WebLoad {
     private boolean check(SignedOrders orders) {
         Map<String, Boolean> findings = new LinkedHashMap<>();
         findings.put("Every request succeeded " + orders.failures, orders.failures.isEmpty());
-        findings.put("Each key's stream has all its orders", soon(() -> IntStream.range(0, ofKeys.size()).allMatch(key -> ofKeys.get(key).newOrders.get() == orders.accepted[key])));
-        findings.put("A book's subscribers have the same trades", soon(() -> ofBooks.values().stream()
-                .allMatch(all -> all.stream().allMatch(one -> one.trades.get() > 0 && one.trades.get() == all.get(0).trades.get()))));
+        findings.put(
+                "Each key's stream has all its orders",
+                soon(() -> IntStream.range(0, ofKeys.size())
+                        .allMatch(key -> ofKeys.get(key).newOrders.get() == orders.accepted[key])));
+        findings.put(
+                "A book's subscribers have the same trades",
+                soon(() -> ofBooks.values().stream()
+                        .allMatch(all -> all.stream()
+                                .allMatch(one -> one.trades.get() > 0
+                                        && one.trades.get() == all.get(0).trades.get()))));
         findings.put("No subscriber was closed", audiences.stream().allMatch(audience -> audience.closed.get() == 0));
         findings.forEach((claim, holds) -> System.out.println((holds ? "yes  " : "NO   ") + claim));
         return !findings.containsValue(false);
@@ -136,7 +178,8 @@ public final class WebLoad {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void orderDirectly(Recorder nanos) {
         try (TraderClient trader = cluster.venue().as(ExampleVenue.ALICE).trader(response -> {})) {
-            Order order = Order.limit(1, Side.Buy, BOOKS.get(0).midCents(), 100_000).timeInForce(TimeInForce.ImmediateOrCancel);
+            Order order = Order.limit(1, Side.Buy, BOOKS.get(0).midCents(), 100_000)
+                    .timeInForce(TimeInForce.ImmediateOrCancel);
             for (long count = 0; ; count++) {
                 LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1) / DIRECT_PER_SECOND);
                 Order tagged = order.withTag("direct-" + count);
@@ -147,7 +190,8 @@ public final class WebLoad {
     }
 
     private static boolean soon(BooleanSupplier condition) {
-        for (long startNanos = System.nanoTime(); !condition.getAsBoolean() && System.nanoTime() - startNanos < PATIENCE.toNanos(); ) {
+        for (long startNanos = System.nanoTime();
+                !condition.getAsBoolean() && System.nanoTime() - startNanos < PATIENCE.toNanos(); ) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
         }
         return condition.getAsBoolean();
@@ -156,7 +200,12 @@ public final class WebLoad {
     private static void print(String what, Histogram times, double perMilli) {
         System.out.printf(
                 "%-26s %,9d   p50 %6.2f   p90 %6.2f   p99 %6.2f   p99.9 %6.2f   longest %6.1f ms%n",
-                what, times.getTotalCount(), times.getValueAtPercentile(50) / perMilli, times.getValueAtPercentile(90) / perMilli,
-                times.getValueAtPercentile(99) / perMilli, times.getValueAtPercentile(99.9) / perMilli, times.getMaxValue() / perMilli);
+                what,
+                times.getTotalCount(),
+                times.getValueAtPercentile(50) / perMilli,
+                times.getValueAtPercentile(90) / perMilli,
+                times.getValueAtPercentile(99) / perMilli,
+                times.getValueAtPercentile(99.9) / perMilli,
+                times.getMaxValue() / perMilli);
     }
 }

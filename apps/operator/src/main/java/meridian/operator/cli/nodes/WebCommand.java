@@ -14,6 +14,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.venue.MasterKeyFile;
 import meridian.operator.venue.Passwords;
 import meridian.platform.Keys;
 import meridian.platform.NodeRole;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "web",
-        description = "Serve public market data over REST and WebSocket, for ccxt. 'up' runs this for you.")
+        description = "Serve trading and market data over REST and WebSocket, for ccxt. 'up' runs this for you.")
 public final class WebCommand extends ClusterCommand {
     static final int USUAL_PORT = 7700;
 
@@ -56,6 +57,12 @@ public final class WebCommand extends ClusterCommand {
             paramLabel = "N",
             description = "For each address. Default: ${DEFAULT-VALUE}.")
     private int requestsPerSecond = 120;
+
+    @Option(
+            names = "--orders-per-second",
+            paramLabel = "N",
+            description = "For each API key. Default: ${DEFAULT-VALUE}.")
+    private int ordersPerSecond = 10_000;
 
     @Option(names = "--connections", paramLabel = "N", description = "For each address. Default: ${DEFAULT-VALUE}.")
     private int connections = 100;
@@ -97,12 +104,14 @@ public final class WebCommand extends ClusterCommand {
                 || (certificate == null && !address.getAddress().isLoopbackAddress())) {
             throw new OperatorException("give both --certificate and --key; only on loopback can it do without them");
         }
-        if (requestsPerSecond < 1 || connections < 1 || threads < 1) {
-            throw new OperatorException("--requests-per-second, --connections and --threads must be at least 1");
+        if (requestsPerSecond < 1 || ordersPerSecond < 1 || connections < 1 || threads < 1) {
+            throw new OperatorException(
+                    "--requests-per-second, --orders-per-second, --connections and --threads must be at least 1");
         }
         Cluster cluster = target.cluster();
         var login = new WebSettings.Login(
                 () -> new NettyNetwork(ClusterTls.forClient(cluster.config())),
+                cluster.addresses(NodeRole.ORDERS),
                 cluster.addresses(NodeRole.FEEDS),
                 cluster.addresses(NodeRole.QUERIES),
                 sessionId,
@@ -111,10 +120,14 @@ public final class WebCommand extends ClusterCommand {
                 address,
                 Optional.ofNullable(certificate).map(file -> new Keys.Identity(file, key)),
                 login,
+                Optional.of(MasterKeyFile.beside(target.file()))
+                        .filter(MasterKeyFile::exists)
+                        .map(MasterKeyFile::read),
                 Database.of(DatabaseFile.read(DatabaseFile.beside(target.file()))),
                 cluster.config().id(),
                 threads,
                 requestsPerSecond,
+                ordersPerSecond,
                 connections);
     }
 }
