@@ -107,7 +107,7 @@ async function stops(symbol, direction) {
 }
 
 async function cancellingAll() {
-  await meridian('order buy 0.1 BTC-PERP --price 58900 --session 11');
+  await meridian('order buy 0.1 BTC-PERP 58900 --session 11');
   const spot = await alice.fetchOpenOrders(SPOT);
   const paged = { paginate: true, maxEntriesPerRequest: 1 };
   await eventually(async () => assert.equal((await alice.fetchOpenOrders(undefined, 1, undefined, paged)).length, 2));
@@ -162,7 +162,10 @@ async function mistakes() {
   const request = signed('create', order);
   const { orderId } = (await request()).result;
   assert.deepEqual(pick(await request(), 'retCode', 'result'), [110072, { orderId }]);
+  const amendment = signed('amend', JSON.stringify({ category: 'spot', symbol: 'BTC-USD', orderId, qty: '0.2' }));
+  assert.equal((await amendment()).retCode, 0);
   for (const [send, code, reason] of [
+    [amendment, 10002, /has had its answer/],
     [() => request('cancel-all'), 10001, /does not take/],
     [() => request('create', order.replace('Buy', 'Sell')), 10004, /signature/],
     [signed('create', order, { key: keys.alice.key, secret: keys.bob.secret }), 10004, /signature/],

@@ -106,8 +106,9 @@ class WebTest {
         try {
             String output = String.join("\n", obey(script));
 
-            assertThat(directory.resolve("logs/web.log")).content().doesNotContain("ERROR", "\tat ");
-            assertThat(script.waitFor()).as(output).isZero();
+            String log = Files.readString(directory.resolve("logs/web.log"));
+            assertThat(script.waitFor()).as(output + log).isZero();
+            assertThat(log).doesNotContain("ERROR", "\tat ");
             assertNoFileHasASecret(directory.resolve("logs"));
             assertNoFileHasASecret(directory.resolve("history-1"));
         } finally {

@@ -23,7 +23,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
 
     private final String username;
     private final String password;
-    private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private final UnsafeBuffer request = new UnsafeBuffer(new byte[256]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private long timeline;
 

@@ -13,8 +13,6 @@ import meridian.protocol.Quotes;
 import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderDecoder;
-import meridian.protocol.sbe.OrderTriggeredDecoder;
-import meridian.protocol.sbe.StopReplacedDecoder;
 import meridian.protocol.sbe.TriggerKind;
 import meridian.protocol.sbe.TriggerSource;
 
@@ -51,19 +49,18 @@ final class OpenOrders {
                     order -> order.onFilled(timeNanos, fill.price(), fill.quantity(), fill.fee()));
         } else if (response instanceof Response.OrderCancelled cancel) {
             return change(sent, cancel.orderRef(), order -> order.onCancelled(timeNanos, cancel.reason()));
-        } else if (Envelope.templateId(sent.message(), 0) == OrderTriggeredDecoder.TEMPLATE_ID) {
-            var stop = new OrderTriggeredDecoder().wrapAndApplyHeader(sent.message(), 0, header);
+        } else if (response instanceof Response.OrderTriggered stop) {
             return change(sent, stop.orderRef(), order -> order.onTriggered(timeNanos, stop.price(), stop.quantity()));
+        } else if (response instanceof Response.StopReplaced stop) {
+            return change(
+                    sent,
+                    stop.orderRef(),
+                    order -> order.onReplaced(timeNanos, stop.price(), stop.quantity(), stop.triggerPrice()));
         } else if (response instanceof Response.OrderReplaced replace) {
-            long triggerPrice = Envelope.templateId(sent.message(), 0) == StopReplacedDecoder.TEMPLATE_ID
-                    ? new StopReplacedDecoder()
-                            .wrapAndApplyHeader(sent.message(), 0, header)
-                            .triggerPrice()
-                    : 0;
             return change(
                     sent,
                     replace.orderRef(),
-                    order -> order.onReplaced(timeNanos, replace.price(), replace.quantity(), triggerPrice));
+                    order -> order.onReplaced(timeNanos, replace.price(), replace.quantity(), 0));
         }
         return null;
     }

@@ -68,6 +68,8 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 return AccountDocuments.names(sessionId, order.orderRef(), tag);
             } else if (outcome instanceof Response.OrderReplaced order) {
                 return AccountDocuments.names(sessionId, order.orderRef(), tag);
+            } else if (outcome instanceof Response.StopReplaced order) {
+                return AccountDocuments.names(sessionId, order.orderRef(), tag);
             } else if (outcome instanceof Response.OrderCancelled order) {
                 return AccountDocuments.names(sessionId, order.orderRef(), tag);
             } else if (outcome instanceof Response.DoneForOrder order) {
