@@ -21,6 +21,7 @@ class FollowUpWorkTest {
     void busyBooksTakeTurnsAtAPaceThatMoreProceedsCannotForce() throws IOException {
         Exchange exchange = new Exchange(2);
         Sender send = exchange.send;
+        exchange.trader(PERPETUAL, 1_000).sells(1).stop(50).at(110); // A snapshot has this before the triggered ones.
         for (int account = 0; account < 5; account++) {
             Trader trader = exchange.trader(PERPETUAL, 1_000_000);
             for (int placed = 0; placed < 200; placed++) {

@@ -96,10 +96,15 @@ public final class StopQueues extends DenseTable {
     void setNearest(int queue, long trigger) {
         int book = queue / PER_BOOK;
         set(withWaiting.get(book) ? book : insert(book), NEAREST[queue % PER_BOOK], trigger);
-        if (!hasTriggered(queue, trigger)) {
-            set(book, EXTREME[queue % PER_BOOK], 0);
-        }
         derive(book);
+    }
+
+    /** For a queue that an order has left. */
+    void forgetSpentExtreme(int queue) {
+        if (!hasTriggered(queue, figure(NEAREST, queue))) {
+            set(queue / PER_BOOK, EXTREME[queue % PER_BOOK], 0);
+            derive(queue / PER_BOOK);
+        }
     }
 
     @Override

@@ -102,6 +102,7 @@ public final class Stops extends OrderAttribute {
     private void leaveQueue(int row, Order order) {
         sorted.remove(row);
         afterChange(queueOf(row), order, -1);
+        queues.forgetSpentExtreme(queueOf(row));
     }
 
     private void afterChange(int queue, Order order, int change) {
