@@ -1,5 +1,7 @@
 package meridian.harness.bench;
 
+import meridian.operator.local.Launch;
+import meridian.operator.local.Distribution;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -191,7 +193,7 @@ public final class Bench {
     }
 
     private LocalCluster makeCluster(Workspace workspace) {
-        return workspace.hosts(LocalCluster.create(clusterIn(workspace.directory()), sizing::launch));
+        return workspace.hosts(LocalCluster.create(clusterIn(workspace.directory()), this::launch));
     }
 
     private ClusterLayout clusterIn(Path directory) {
@@ -204,6 +206,11 @@ public final class Bench {
             cluster.withKeys();
         }
         return cluster;
+    }
+
+    private Launch launch(NodeConfig node) {
+        Launch launch = sizing.launch(node);
+        return options.fromRelease == null ? launch : launch.with(Distribution.at(options.fromRelease));
     }
 
     private void start(LocalCluster local) {

@@ -1,5 +1,8 @@
 package meridian.harness.fault;
 
+import meridian.protocol.version.KnownVersions;
+import meridian.operator.venue.Venue;
+import meridian.operator.upgrade.WindDown;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,9 @@ final class Changes {
     private final List<RuleSwitch> switches = new CopyOnWriteArrayList<>();
     private final List<Absence> absences = new CopyOnWriteArrayList<>();
     private long turnBeganNanos;
+
+    /** Null until the first roll. */
+    private Distribution older;
 
     Changes(Testbed testbed, Monitor monitor, OperatorClient operator, Consumer<String> progress) {
         this.testbed = testbed;
@@ -108,17 +114,25 @@ final class Changes {
             List<NodeConfig> nodes = testbed.enabled();
             nodes.forEach(testbed::doom);
             turnBeganNanos = beganNanos;
-            new RollingUpgrade(testbed.processes(), Distribution.current(), progress.andThen(this::noteTurn)).run();
-            String build = Distribution.current().buildId();
+            Distribution target = targetOf(fault, nodes.get(0));
+new RollingUpgrade(testbed.processes(), target, progress.andThen(this::noteTurn)).run();
+            String build = target.buildId();
             for (NodeStatus status : testbed.cluster().statuses(testbed.enabled())) {
                 if (status.answered() && !status.text("build").equals(build)) {
-                    throw new OperatorException(status.name() + " still runs the older binary");
+                    throw new OperatorException(status.name() + " still runs the other binary");
                 }
             }
             return over(fault, nodes, beganNanos);
         } finally {
             oneVersionChangeAtATime.unlock();
         }
+    }
+
+    private Distribution targetOf(Fault roll, NodeConfig anyNode) {
+        if (older == null) {
+            older = testbed.processes().process(anyNode.name()).launch().orElseThrow().distribution();
+        }
+        return roll.action() == Fault.Action.ROLL ? Distribution.current() : older;
     }
 
     /** A roll names each node once it has caught up. Only in its own turn may a node be behind. */
@@ -141,6 +155,22 @@ final class Changes {
             FaultOutcome outcome = over(fault, List.of(), beganNanos);
             switches.add(new RuleSwitch(sequence, version, testbed.hashesOfLiveReplicas(sequence)));
             return outcome;
+        } finally {
+            oneVersionChangeAtATime.unlock();
+        }
+    }
+
+    FaultOutcome switchVersion(Fault fault) {
+        int newest = KnownVersions.ALL.newest();
+        oneVersionChangeAtATime.lock();
+        try {
+            long beganNanos = RunClock.now();
+            switch (fault.action()) {
+                case ACTIVATE_VERSION -> Venue.outcome(operator.setVersion(newest));
+                case FINALISE_VERSION -> Venue.outcome(operator.finaliseVersion(newest));
+                default -> WindDown.to(newest - 1, operator);
+            }
+            return over(fault, List.of(), beganNanos);
         } finally {
             oneVersionChangeAtATime.unlock();
         }

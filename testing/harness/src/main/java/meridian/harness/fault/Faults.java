@@ -109,7 +109,8 @@ public final class Faults implements AutoCloseable {
                 case CORRUPT_STATE -> corruptions.run(fault);
                 case TRANSFER -> changes.transfer(fault);
                 case UPGRADE, ROLLBACK -> changes.switchRules(fault);
-                case ROLL -> changes.roll(fault);
+                case ROLL, ROLL_BACK_BINARIES -> changes.roll(fault);
+case ACTIVATE_VERSION, ROLL_BACK_VERSION, FINALISE_VERSION -> changes.switchVersion(fault);
             })));
         }
     }

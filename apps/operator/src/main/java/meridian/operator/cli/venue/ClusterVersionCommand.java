@@ -1,5 +1,6 @@
 package meridian.operator.cli.venue;
 
+import meridian.operator.upgrade.WindDown;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -129,30 +130,15 @@ public final class ClusterVersionCommand extends OperatorCommand {
     }
 
     private int windDownTo(int version) {
-        venue().request(OperatorClient::prepareRollback);
         out().printf(
                         "Cancelling the orders that version %d lacks. If this is interrupted, run it again,"
                                 + " or stay on version %d with --activate.%n",
                         version, version + 1);
         out().flush();
-        long sequence = Await.found(
-                "the rollback",
-                Duration.ofMinutes(5),
-                "the venue still has state that version " + version + " lacks",
-                () -> setVersionUnlessInUse(version));
-        out().printf("Cluster version %d is active (sequence %d).%n", version, sequence);
-        return 0;
-    }
-
-    private Optional<Long> setVersionUnlessInUse(int version) {
-        try {
-            return Optional.of(venue().request(operator -> operator.setVersion(version)));
-        } catch (RejectedException e) {
-            if (e.rejection().reason() != RejectReason.VersionInUse) {
-                throw e;
-            }
-            return Optional.empty();
+        try (OperatorClient operator = venue().operator()) {
+            out().printf("Cluster version %d is active (sequence %d).%n", version, WindDown.to(version, operator));
         }
+        return 0;
     }
 
     private int setVersion(int version) {
