@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.time.Duration;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 
@@ -21,6 +22,14 @@ final class FieldValues {
 
     static short uint8(int value) {
         return (short) within(value, 0xFF);
+    }
+
+    /** A fraction is rounded up, since 0 would turn the thing off. */
+    static int millis(Duration time) {
+        if (time.isNegative() || time.compareTo(Duration.ofMillis(Integer.MAX_VALUE)) > 0) {
+            throw new IllegalArgumentException(time + " is not between 0 and " + Integer.MAX_VALUE + " ms");
+        }
+        return (int) time.plusMillis(1).minusNanos(1).toMillis();
     }
 
     static int within(int value, int max) {

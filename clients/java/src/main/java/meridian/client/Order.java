@@ -1,5 +1,8 @@
 package meridian.client;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
@@ -109,6 +112,13 @@ public record Order(
      */
     public Order pairedWith(long orderRef) {
         return with(extended.withPartner(orderRef));
+    }
+
+    /** It cannot trade after that time, by the venue's clock, and is then cancelled. The time is at most 90 days ahead. */
+    public Order goodTill(Instant time) {
+        // The venue refuses either extreme, whereas it would take 0 for no expiry.
+        return with(
+                extended.withExpiry(Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time)))));
     }
 
     private Order with(ExtendedTerms terms) {

@@ -46,10 +46,13 @@ public record RejectionText(
         BiFunction<String, LongFunction<String>, String> say = (sentence, number) ->
                 sentence.formatted(number.apply(rejection.actual()), number.apply(rejection.allowed()));
         return switch (rejection.reason()) {
-            case DeadlinePassed ->
+            case DeadlinePassed -> say.apply("it was sequenced at %s, and its deadline was %s", RejectionText::time);
+            case InvalidExpiry ->
                 say.apply(
-                        "it was sequenced at %s, and its deadline was %s",
-                        nanos -> Instant.ofEpochSecond(0, nanos).toString());
+                        rejection.actual() > rejection.allowed()
+                                ? "it would expire at %s, and the latest is %s"
+                                : "it would expire at %s, and it is now %s",
+                        RejectionText::time);
             case InvalidPrice, InvalidTriggerPrice ->
                 say.apply(
                         rejection.detail() == 0
@@ -78,5 +81,9 @@ public record RejectionText(
                 say.apply("maintenance margin would be %s bps where initial margin is now %s bps", Long::toString);
             default -> say.apply("the value is %s, and the limit %s", Long::toString);
         };
+    }
+
+    private static String time(long nanos) {
+        return Instant.ofEpochSecond(0, nanos).toString();
     }
 }

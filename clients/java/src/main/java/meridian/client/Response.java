@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.util.List;
 import java.util.Optional;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
@@ -91,6 +92,24 @@ public sealed interface Response {
 
     /** @param unfinished more orders remain than one record cancels; they can trade until their own cancellations come */
     record MassCancelled(Header header, int count, boolean unfinished) implements Response {}
+
+    /** Its results are in the order of {@link MassQuote#entries}. The session has no other quote on the instrument. */
+    record QuoteAccepted(Header header, int instrumentId, List<Result> results) implements Response {
+        /**
+         * What became of one entry.
+         *
+         * @param orderRef 0 if it was refused
+         * @param refusal null unless it was
+         */
+        public record Result(long orderRef, boolean keptPlace, RejectReason refusal) {
+            public boolean stands() {
+                return refusal == null;
+            }
+        }
+    }
+
+    /** None of the account's quotes can trade any more, and each one's cancellation follows. */
+    record ProtectionTripped(Header header, int fills, long notional) implements Response {}
 
     record Done(Header header) implements Response {}
 

@@ -1,7 +1,11 @@
 package meridian.client;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import meridian.client.Response.QuoteAccepted.Result;
 import meridian.protocol.Envelope;
+import meridian.protocol.Quotes;
 import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.DoneForOrderDecoder;
@@ -18,6 +22,9 @@ import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.PositionChangedDecoder;
+import meridian.protocol.sbe.ProtectionTrippedDecoder;
+import meridian.protocol.sbe.QuoteAcceptedDecoder;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.StatementStartDecoder;
 import meridian.protocol.sbe.StopReplacedDecoder;
@@ -75,7 +82,8 @@ public final class Responses {
                                 fields.tag(),
                                 fields.quoteAmount(),
                                 new Trigger(fields.triggerKind(), fields.triggerSource(), fields.triggerPrice()),
-                                fields.pairedWith()));
+                                fields.pairedWith(),
+                                fields.expiresAt()));
             }
             case DoneForOrderDecoder.TEMPLATE_ID -> {
                 var fields = new DoneForOrderDecoder().wrapAndApplyHeader(message, offset, sbe);
@@ -160,8 +168,24 @@ public final class Responses {
                 var fields = new StatementStartDecoder().wrapAndApplyHeader(message, offset, sbe);
                 yield new Response.StatementStart(header, fields.balances(), fields.positions());
             }
+            case QuoteAcceptedDecoder.TEMPLATE_ID ->
+                quoteAccepted(header, new QuoteAcceptedDecoder().wrapAndApplyHeader(message, offset, sbe));
+            case ProtectionTrippedDecoder.TEMPLATE_ID -> {
+                var fields = new ProtectionTrippedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.ProtectionTripped(header, fields.fills(), fields.notional());
+            }
             case DoneDecoder.TEMPLATE_ID -> new Response.Done(header);
             default -> new Response.Unknown(header, sbe.templateId());
         };
+    }
+
+    private static Response quoteAccepted(Response.Header header, QuoteAcceptedDecoder fields) {
+        List<Result> results = IntStream.range(0, fields.bids() + fields.asks())
+                .mapToLong(fields::results)
+                .mapToObj(result -> result < 0
+                        ? new Result(0, false, RejectReason.get((short) -result))
+                        : new Result(result, Quotes.clientOrderIdOf(result) != header.clientOrderId(), null))
+                .toList();
+        return new Response.QuoteAccepted(header, fields.instrumentId(), results);
     }
 }

@@ -19,6 +19,7 @@ import meridian.platform.net.InsecureConnectionException;
 import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class SessionThread implements SessionListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SessionThread.class);
     private static final int MAX_OUTSTANDING = 65_536;
-    private static final int MAX_ENCODED_BYTES = 192;
+    private static final int MAX_ENCODED_BYTES = Envelope.HEADER_BYTES + MassQuoteEncoder.BLOCK_LENGTH;
     private static final int REQUESTS_PER_CYCLE = 1_024;
 
     // A feed that is this far behind is in an outage. More prices would only be stale by its end, and hold up the fresh

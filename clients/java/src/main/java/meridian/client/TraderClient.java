@@ -3,11 +3,13 @@ package meridian.client;
 import static meridian.client.FieldValues.flag;
 import static meridian.client.FieldValues.header;
 import static meridian.client.FieldValues.int16;
+import static meridian.client.FieldValues.millis;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
+import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
@@ -15,6 +17,7 @@ import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.SetProtectionEncoder;
 
 /**
  * A trader's session, for any thread. Each request is sent at once, in order, and executes exactly once however many
@@ -152,6 +155,32 @@ public final class TraderClient implements AutoCloseable {
                         .wrapAndApplyHeader(buffer, 0, header())
                         .instrumentId(int16(instrumentId))
                         .wholeAccount(Flag.Yes));
+    }
+
+    /** Replaces all the session's quotes on one instrument. If it is rejected as a whole, the earlier quotes stand. */
+    public CompletableFuture<Response.QuoteAccepted> quote(MassQuote quote) {
+        return session.call(Response.QuoteAccepted.class, quote::encode);
+    }
+
+    /** It is for the whole account, and also lets an account quote again whose protection has tripped. */
+    public CompletableFuture<Response.Done> setProtection(Protection protection) {
+        return session.call(
+                Response.Done.class,
+                buffer -> new SetProtectionEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .windowMillis(millis(protection.window()))
+                        .maxFills(protection.maxFills())
+                        .maxNotional(protection.maxNotional())
+                        .assetId(int16(protection.assetId())));
+    }
+
+    /** Has all the session's orders cancelled unless this is called again within that time, from 500 ms to 10 minutes. Zero turns it off. */
+    public CompletableFuture<Response.Done> cancelAfter(Duration time) {
+        return session.call(
+                Response.Done.class,
+                buffer -> new CancelAfterEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .millis(millis(time)));
     }
 
     /** Waits until every request made so far has an outcome, be it a rejection. */

@@ -135,6 +135,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         } else {
             dispatch(kind, writerId);
             trading.followUps().afterRecord();
+            trading.protection().afterRecord();
         }
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();

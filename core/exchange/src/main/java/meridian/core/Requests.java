@@ -19,7 +19,10 @@ import meridian.core.trading.AccountOrders;
 import meridian.core.trading.Cancels;
 import meridian.core.trading.ExtendedEntry;
 import meridian.core.trading.MassCancels;
+import meridian.core.trading.MassQuotes;
 import meridian.core.trading.OrderEntry;
+import meridian.core.trading.QuoteProtection;
+import meridian.core.trading.TimeLimits;
 import meridian.core.trading.Trading;
 import meridian.core.wire.CancelRequest;
 import meridian.core.wire.Input;
@@ -30,6 +33,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
+import meridian.protocol.sbe.CancelAfterDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
@@ -44,6 +48,7 @@ import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
@@ -58,6 +63,7 @@ import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
+import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetVersionDecoder;
@@ -98,6 +104,7 @@ final class Requests {
     private final SetVersionDecoder setVersion;
     private final OrderEntry entry;
     private final Cancels cancels;
+    private final TimeLimits timeLimits;
     private final OrderRequest newOrder;
     private final CancelRequest cancel;
     private final ReplaceRequest replace;
@@ -120,11 +127,13 @@ final class Requests {
         this.setVersion = input.bind(new SetVersionDecoder()::wrap);
         this.entry = trading.entry();
         this.cancels = trading.cancels();
+        this.timeLimits = trading.timeLimits();
         this.newOrder = input.bindRequest(OrderRequest::new);
         this.cancel = input.bindRequest(CancelRequest::new);
         this.replace = input.bindRequest(ReplaceRequest::new);
         routeTraders(trading.massCancels());
         routeTags(trading.extendedEntry(), trading.accountOrders());
+        routeMakers(trading.massQuotes(), trading.protection());
         routeMarkets(admin.markets());
         routeMembers(admin.members());
         routeFirms(admin.firms());
@@ -194,6 +203,9 @@ final class Requests {
     }
 
     private RejectReason whyBarred() {
+        if (timeLimits.settleTimer(session)) {
+            return RejectReason.CancelUnfinished;
+        }
         if (session.account() != 0 && ticket.account.moveTo(session.account()).isBlocked()) {
             return RejectReason.AccountBlocked;
         }
@@ -308,6 +320,30 @@ final class Requests {
                 ReplaceAccountOrderDecoder.BLOCK_LENGTH,
                 traders,
                 id -> accountOrders.onReplace(ticket, id, replaceAny));
+    }
+
+    private void routeMakers(MassQuotes massQuotes, QuoteProtection protection) {
+        int traders = bit(SessionKind.Trader);
+        MassQuoteDecoder quote = input.bind(new MassQuoteDecoder()::wrap);
+        templates[MassQuoteDecoder.TEMPLATE_ID] = new Template(
+                MassQuoteDecoder.entriesEncodingOffset(),
+                MassQuoteDecoder.BLOCK_LENGTH,
+                traders,
+                id -> massQuotes.onMassQuote(ticket, id, quote, input));
+        route(
+                SetProtectionDecoder.TEMPLATE_ID,
+                SetProtectionDecoder.BLOCK_LENGTH,
+                traders,
+                withDone(
+                        input.bind(new SetProtectionDecoder()::wrap),
+                        request -> protection.onSetProtection(ticket.account, request)));
+        route(
+                CancelAfterDecoder.TEMPLATE_ID,
+                CancelAfterDecoder.BLOCK_LENGTH,
+                traders,
+                withDone(
+                        input.bind(new CancelAfterDecoder()::wrap),
+                        request -> timeLimits.onCancelAfter(session, request.millis())));
     }
 
     private void routeMarkets(Markets markets) {

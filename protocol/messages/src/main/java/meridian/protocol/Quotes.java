@@ -38,6 +38,11 @@ public final class Quotes {
         return orderRef > ORDER_REF_STEP;
     }
 
+    /** That of the request that made any order. */
+    public static long clientOrderIdOf(long orderRef) {
+        return orderRef % ORDER_REF_STEP;
+    }
+
     /** The number of the record that made any order. */
     public static long sequenceOf(long orderId) {
         return orderId % ORDER_ID_STEP;

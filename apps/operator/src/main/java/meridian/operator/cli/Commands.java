@@ -30,9 +30,12 @@ import meridian.operator.cli.nodes.WebCommand;
 import meridian.operator.cli.nodes.WitnessCommand;
 import meridian.operator.cli.trading.AccountCommand;
 import meridian.operator.cli.trading.BookCommand;
+import meridian.operator.cli.trading.CancelAfterCommand;
 import meridian.operator.cli.trading.CancelCommand;
 import meridian.operator.cli.trading.OrderCommand;
 import meridian.operator.cli.trading.OrdersCommand;
+import meridian.operator.cli.trading.ProtectCommand;
+import meridian.operator.cli.trading.QuoteCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
 import meridian.operator.cli.venue.ApiKeyCommand;
@@ -63,6 +66,9 @@ public final class Commands {
                             OrderCommand.class,
                             OrdersCommand.class,
                             CancelCommand.class,
+                            QuoteCommand.class,
+                            ProtectCommand.class,
+                            CancelAfterCommand.class,
                             BookCommand.class,
                             AccountCommand.class,
                             SimulateCommand.class)),

@@ -13,13 +13,12 @@ import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import meridian.client.Order;
+import meridian.client.MassQuote;
 import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
 import meridian.protocol.sbe.Side;
-import meridian.protocol.sbe.TimeInForce;
 
 /**
  * Quotes both sides of one book, and leans against its position. It may be killed at any moment: it then counts each fill once, also those
@@ -106,13 +105,22 @@ public final class MarketMaker {
     /** Returns false if the venue refused. */
     private boolean requote(TraderClient trader) {
         try {
-            // This also cancels what an earlier run left. Its outcome comes after every fill of those orders.
-            trader.massCancel(instrumentId).join();
+            // If this program dies, its quotes do not outlive it by long. The outcome comes after every earlier fill.
+            trader.cancelAfter(Duration.ofMinutes(2)).join();
             Progress now = progress;
             now.save(file);
             long middle = fairPrice - now.position() / quantity * halfSpread;
-            quote(trader, Side.Buy, middle - halfSpread);
-            quote(trader, Side.Sell, middle + halfSpread);
+            // This also replaces what an earlier run left.
+            MassQuote quote = MassQuote.on(instrumentId)
+                    .bid(middle - halfSpread, quantity)
+                    .ask(middle + halfSpread, quantity);
+            for (Response.QuoteAccepted.Result result :
+                    trader.quote(quote).join().results()) {
+                if (!result.stands()) {
+                    System.out.println("trying again after: " + result.refusal());
+                    return false;
+                }
+            }
             System.out.println("position " + now.position() + ", quoting around " + middle);
             return true;
         } catch (CompletionException e) {
@@ -122,10 +130,5 @@ public final class MarketMaker {
             System.out.println("trying again after: " + e.getCause().getMessage());
             return false;
         }
-    }
-
-    private void quote(TraderClient trader, Side side, long price) {
-        trader.place(Order.limit(instrumentId, side, price, quantity).timeInForce(TimeInForce.PostOnly))
-                .join();
     }
 }

@@ -73,6 +73,7 @@ public final class VersionSwitch {
         state.instruments.forEach(id -> rulesInUse[0] =
                 Math.max(rulesInUse[0], state.instruments.listed(id).rules().version()));
         return rulesInUse[0] <= version.known().newestRules(earlier)
+                && (earlier > ClusterVersions.FIRST || state.openOrders.quotes() == 0) // No column marks a quote.
                 && version.savedColumns(earlier).coverAllBut(state.passing::contains, state.store.savedTables());
     }
 }

@@ -4,6 +4,7 @@ import static meridian.core.store.Invariant.invariant;
 
 import java.util.BitSet;
 import meridian.core.store.Numbers;
+import meridian.protocol.Quotes;
 
 /** Finds some of the orders of an account that has no more than {@link #MOST}, by reading its whole index. */
 final class FewOrders {
@@ -35,7 +36,7 @@ final class FewOrders {
         rows.clear();
         for (int next = 0; next < all; next++) {
             int row = rows.values[next];
-            if (order.moveTo(row).session() == session && order.id() < belowId) {
+            if (order.moveTo(row).session() == session && Quotes.rank(order.id()) < Quotes.rank(belowId)) {
                 rows.add(row);
             }
         }
@@ -66,7 +67,7 @@ final class FewOrders {
         for (int next = 1; next < rows.size; next++) {
             int row = rows.values[next];
             int place = next;
-            for (; place > 0 && orders.key(rows.values[place - 1]) > orders.key(row); place--) {
+            for (; place > 0 && orders.rankOfId(rows.values[place - 1]) > orders.rankOfId(row); place--) {
                 rows.values[place] = rows.values[place - 1];
             }
             rows.values[place] = row;

@@ -191,6 +191,7 @@ public final class Footprint extends DenseTable {
                 + TRANSFER_BYTES * ((long) state.transfers.highestRow() + state.similarTransfers.highestRow())
                 + TAG_BYTES * get(ROW, MOST_TAGS)
                 + STOP_BYTES * get(ROW, MOST_WAITING)
+                + state.safeguardRows.bytes()
                 + ACCOUNT_BYTES * accounts
                 + SLAB_BYTES * slabs
                 + ACCOUNT_ID_BYTES * state.accounts.highestRow()

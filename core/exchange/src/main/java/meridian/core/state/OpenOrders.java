@@ -6,9 +6,10 @@ import static meridian.core.store.Table.NONE;
 import java.util.function.IntPredicate;
 import meridian.core.store.Numbers;
 import meridian.core.store.Store;
+import meridian.protocol.Quotes;
 
 /**
- * Finds and counts open orders: by their reference, by session and book, reduce-only ones by position, and icebergs.
+ * Finds and counts open orders: by their reference, by session and book, reduce-only ones by position, quotes, and icebergs.
  *
  * <p>Keeping an order in its session's ring costs several cache misses, and only a mass cancel needs the ring. So an account
  * has no such rings while its orders are {@link FewOrders few}. It then keeps them until it has no order at all.
@@ -22,18 +23,21 @@ public final class OpenOrders {
     private final Orders orders;
     private final OrderRings bySession;
     private final OrderRings reduceOnly;
+    private final OrderRings quotesBySession;
     private final FewOrders few;
     private final Order threaded;
     private int count;
     private int icebergs;
+    private int quotes;
 
     OpenOrders(Store store, Accounts accounts, Orders orders) {
         this.index = new OrderIndex(store, accounts);
         this.orders = orders;
         this.few = new FewOrders(orders, index);
         this.threaded = new Order(orders);
-        this.bySession = new OrderRings(orders, index, Order.OF_SESSION, true);
-        this.reduceOnly = new OrderRings(orders, index, Order.REDUCING, false);
+        this.bySession = new OrderRings(orders, index, Order.OF_SESSION, true, false);
+        this.reduceOnly = new OrderRings(orders, index, Order.OF_ITS_KIND, false, false);
+        this.quotesBySession = new OrderRings(orders, index, Order.OF_ITS_KIND, true, true);
     }
 
     /** On the whole venue. */
@@ -45,6 +49,10 @@ public final class OpenOrders {
         return icebergs;
     }
 
+    public int quotes() {
+        return quotes;
+    }
+
     /** The order must be newer than its session's others on that book. */
     public void add(Ticket ticket) {
         Order order = ticket.order;
@@ -54,6 +62,10 @@ public final class OpenOrders {
             bySession.add(ticket.account, order);
         }
         addIfReducing(ticket);
+        if (order.isQuote()) {
+            quotesBySession.add(ticket.account, order);
+            countQuotes(ticket, 1);
+        }
         if (order.display() != 0) {
             addIceberg(ticket.instrument(), order.row());
         }
@@ -79,6 +91,10 @@ public final class OpenOrders {
         index.remove(ticket.account, key(order), order.instrument(), order.row());
         if (ticket.account.hasRings()) {
             bySession.remove(ticket.account, order);
+        }
+        if (order.isQuote()) {
+            quotesBySession.remove(ticket.account, order);
+            countQuotes(ticket, -1);
         }
         if (isReducing(order)) {
             reduceOnly.remove(ticket.account, order);
@@ -137,7 +153,7 @@ public final class OpenOrders {
         Numbers rows = few.oldestFirst(account, session, instrument, Long.MAX_VALUE);
         boolean wanted = true;
         for (int next = 0; next < rows.size && wanted; next++) {
-            wanted = orders.key(rows.values[next]) <= afterId || visitor.test(rows.values[next]);
+            wanted = orders.rankOfId(rows.values[next]) <= Quotes.rank(afterId) || visitor.test(rows.values[next]);
         }
         return true;
     }
@@ -150,6 +166,11 @@ public final class OpenOrders {
     /** @param selection null to count only */
     public int selectReduceOnly(Account account, int instrument, Selection selection) {
         return reduceOnly.select(account, 0, instrument, Long.MAX_VALUE, Integer.MAX_VALUE, selection);
+    }
+
+    /** Offers a session's oldest quotes on one book, up to a limit. */
+    public void selectQuotes(Account account, int session, int instrument, int limit, Selection selection) {
+        quotesBySession.select(account, session, instrument, Long.MAX_VALUE, limit, selection);
     }
 
     public void selectIcebergs(Instrument instrument, Selection selection) {
@@ -174,6 +195,11 @@ public final class OpenOrders {
             icebergs += change;
             ticket.account.countIcebergs(change);
         }
+    }
+
+    private void countQuotes(Ticket ticket, int change) {
+        quotes += change;
+        ticket.session.countQuotes(change);
     }
 
     private void addIceberg(Instrument instrument, int row) {

@@ -8,6 +8,7 @@ import meridian.core.store.Column;
 import meridian.core.store.Cursor;
 import meridian.core.store.Layout;
 import meridian.core.store.Records;
+import meridian.protocol.Quotes;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -65,7 +66,10 @@ public final class Order extends Cursor {
 
     static final Links OF_SESSION = Links.inWord(12, "session");
     static final Links ICEBERGS = Links.inWord(13, "iceberg");
-    static final Links REDUCING = Links.inWord(14, "reduceOnly");
+
+    /** Among reduce-only orders, or among quotes. No order is both. */
+    static final Links OF_ITS_KIND = Links.inWord(14, "kind");
+
     static final Column TAG = LAYOUT.inWord(15).derived("tag", Layout.ROW_BITS);
 
     private static final TimeInForce[] TIMES_IN_FORCE = IntStream.range(0, 1 << Layout.ENUM_BITS)
@@ -326,6 +330,10 @@ public final class Order extends Cursor {
 
     public boolean isReduceOnly() {
         return reduceOnly != 0;
+    }
+
+    public boolean isQuote() {
+        return Quotes.isQuote(orderRef);
     }
 
     /** Whether the venue made it, to close a position. */

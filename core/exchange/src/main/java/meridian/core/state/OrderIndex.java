@@ -15,6 +15,11 @@ final class OrderIndex {
     private static final int ORDER = 0;
     private static final int RING = 1;
 
+    private static final int OF_A_SESSION = 0;
+    private static final int OF_REDUCE_ONLY = 1;
+    private static final int OF_QUOTES = 2;
+    private static final long KIND_OF_RING = Buckets.withId(0, 3);
+
     final Buckets buckets;
 
     OrderIndex(Store store, Accounts accounts) {
@@ -30,7 +35,16 @@ final class OrderIndex {
     }
 
     static long ringKey(int session, int instrument) {
-        return Buckets.key(hash(session, -instrument), RING);
+        return ringKey(session, instrument, session == 0 ? OF_REDUCE_ONLY : OF_A_SESSION);
+    }
+
+    static long quoteRingKey(int session, int instrument) {
+        return ringKey(session, instrument, OF_QUOTES);
+    }
+
+    /** Rings of different kinds never share a key, since one order can be in two of them, and its row would not tell them apart. */
+    private static long ringKey(int session, int instrument, int kind) {
+        return Buckets.key((hash(session, -instrument) & ~KIND_OF_RING) | Buckets.withId(0, kind), RING);
     }
 
     /** See {@link Buckets#find}. */

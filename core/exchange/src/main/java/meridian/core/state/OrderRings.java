@@ -3,6 +3,7 @@ package meridian.core.state;
 import static meridian.core.store.Table.NONE;
 
 import java.util.function.IntPredicate;
+import meridian.protocol.Quotes;
 
 /**
  * Threads some of an account's orders on one instrument into a ring, so that cancelling them all visits no other. The
@@ -10,8 +11,9 @@ import java.util.function.IntPredicate;
  * link back, so that a new order touches only one other, which is likely to be in the cache.
  *
  * @param bySession whether each session has a ring of its own; if not, name a ring with session 0
+ * @param ofQuotes whether it has only quotes, beside a ring of all the session's orders
  */
-record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean bySession) {
+record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean bySession, boolean ofQuotes) {
     /** The order must be newer than all in its ring. */
     void add(Account account, Order order) {
         int row = order.row();
@@ -52,7 +54,7 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
         int count = 0;
         int fromTheEnd = newest;
         int row = newest == NONE ? NONE : next(orders.check(newest));
-        for (; row != NONE && count < limit && orders.key(orders.check(row)) < belowId; count++) {
+        for (; row != NONE && count < limit && orders.rankOfId(orders.check(row)) < Quotes.rank(belowId); count++) {
             if (selection != null) {
                 selection.offer(row);
             }
@@ -68,7 +70,7 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
         int row = afterRow;
         if (afterRow == NONE && afterId != 0) {
             row = newest;
-            for (int steps = 0; row != NONE && orders.key(orders.check(row)) > afterId; steps++) {
+            for (int steps = 0; row != NONE && orders.rankOfId(orders.check(row)) > Quotes.rank(afterId); steps++) {
                 if (steps == OpenOrders.LONGEST_SEARCH) {
                     return false;
                 }
@@ -82,7 +84,7 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
     }
 
     private int newest(Account account, int session, int instrument) {
-        long key = OrderIndex.ringKey(session, instrument);
+        long key = key(session, instrument);
         for (int others = 0, row; (row = index.find(account, key, others)) != NONE; others++) {
             if (session(row) == session && orders.get(row, Order.INSTRUMENT) == instrument) {
                 return row;
@@ -100,6 +102,10 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
     }
 
     private long key(Order order) {
-        return OrderIndex.ringKey(session(order.row()), order.instrument());
+        return key(session(order.row()), order.instrument());
+    }
+
+    private long key(int session, int instrument) {
+        return ofQuotes ? OrderIndex.quoteRingKey(session, instrument) : OrderIndex.ringKey(session, instrument);
     }
 }

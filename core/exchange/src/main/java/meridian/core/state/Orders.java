@@ -10,6 +10,7 @@ import meridian.core.store.Layout;
 import meridian.core.store.PooledTable;
 import meridian.core.store.Records;
 import meridian.core.store.RowOrder;
+import meridian.protocol.Quotes;
 import meridian.protocol.sbe.Side;
 
 /** The table of {@link Order}s. */
@@ -50,6 +51,11 @@ public final class Orders extends PooledTable {
         this.state = state;
         this.stops = state.stops;
         this.attributes = state.orderAttributes;
+    }
+
+    /** Is lower for an older order. */
+    long rankOfId(int row) {
+        return Quotes.rank(key(row));
     }
 
     /** Makes two orders neighbours. Either may be {@link #NONE}, which makes the other an end of the list. */

@@ -5,6 +5,7 @@ import static meridian.core.store.Invariant.invariant;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import meridian.core.store.Numbers;
+import meridian.protocol.Quotes;
 
 /**
  * Orders picked for cancelling, which come out in ascending order ID. It is a binary heap that keeps its memory. Orders go
@@ -68,7 +69,7 @@ public final class Selection {
 
         for (int index = 0; index < offered.size; index++) {
             if (wanted.test(order.moveTo(offered.values[index]))) {
-                push(order.id(), order.row());
+                push(Quotes.rank(order.id()), order.row());
             }
         }
         offered.clear();

@@ -25,6 +25,7 @@ public final class Session extends Cursor {
     private static final Column REQUESTS = LAYOUT.number("requests");
     private static final Column RESPONSES = LAYOUT.number("responses");
     private static final Column OPEN_ORDERS = LAYOUT.derived("openOrders", Layout.ID_BITS);
+    private static final Column QUOTES = LAYOUT.derived("quotes", 15); // Twenty on each of 1,023 books.
     private static final Column FIRST_LISTENER = LAYOUT.derived("firstListener", Layout.ID_BITS);
     private static final Column NEXT_LISTENER = LAYOUT.derived("nextListener", Layout.ID_BITS);
 
@@ -164,6 +165,15 @@ public final class Session extends Cursor {
 
     void countOpenOrders(int change) {
         count(OPEN_ORDERS, change);
+    }
+
+    /** They are among its open orders. */
+    public int quotes() {
+        return getInt(QUOTES);
+    }
+
+    void countQuotes(int change) {
+        count(QUOTES, change);
     }
 
     /** A session without a rate limit pays only for its meetings, and may be so far ahead. */

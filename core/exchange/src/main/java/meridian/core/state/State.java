@@ -44,9 +44,13 @@ public final class State {
     // Each OrderAttribute comes here, before the orders.
     public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues));
     public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
+    public final Expiries expiries = store.add(new Expiries(this));
     public final Orders orders = store.add(new Orders(this));
     public final Tags tags = store.add(new Tags(this));
     public final Auctions auctions = store.add(new Auctions(this));
+    public final Timers timers = store.add(new Timers(this));
+    public final Protections protections = store.add(new Protections(store, passing));
+    public final SafeguardRows safeguardRows = store.add(new SafeguardRows(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
     public final RollCallQueue rollCallQueue = store.add(new RollCallQueue(store));
     public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));

@@ -80,8 +80,13 @@ public final class Ticket {
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
     public void create(long price) {
+        create(state.venue.sequence(), price);
+    }
+
+    /** The same with an ID that is not just the record's number. */
+    public void create(long orderId, long price) {
         addHolding();
-        createWaiting(price);
+        order.create(orderId, account.id(), instrument.id(), side.side(), price);
     }
 
     /** The same for an order that needs no holding yet. */

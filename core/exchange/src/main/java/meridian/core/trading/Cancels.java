@@ -30,6 +30,7 @@ public final class Cancels {
     private final Books books;
     private final Tags tags;
     private final Risk risk;
+    private final VoidOrders voids;
     private final Output output;
     private final Ticket selected;
     private final Selection selection;
@@ -40,6 +41,7 @@ public final class Cancels {
         this.books = state.books;
         this.tags = state.tags;
         this.risk = risk;
+        this.voids = new VoidOrders(state);
         this.output = output;
         this.selected = new Ticket(state);
         this.selection = new Selection(state);
@@ -96,11 +98,11 @@ public final class Cancels {
 
     /** Cancels a resting order that may no longer execute, and returns whether it did. */
     boolean ifVoid(BookSide side, Order order) {
-        boolean lapsed = Risk.hasLapsed(side, order);
-        if (lapsed) {
-            cancel(order.row(), CancelReason.MarkMoved);
+        CancelReason reason = voids.why(side, order);
+        if (reason != null) {
+            cancel(order.row(), reason);
         }
-        return lapsed;
+        return reason != null;
     }
 
     /** Cancels the other of a pair, and returns whether there was one. */
@@ -120,6 +122,15 @@ public final class Cancels {
 
     void cancel(Ticket ticket, long clientOrderId, CancelReason reason) {
         output.responses().cancelled(ticket, clientOrderId, reason);
+        end(ticket, reason);
+    }
+
+    /** For a quote that its session has not stated again, and so need not be told of. */
+    void remove(Ticket quote) {
+        end(quote, CancelReason.Requested);
+    }
+
+    private void end(Ticket ticket, CancelReason reason) {
         if (ticket.order.tag() != Table.NONE) {
             tags.onCancel(ticket.order);
         }

@@ -18,6 +18,7 @@ public final class ExtendedEntry {
     private final Tagging tagging;
     private final BuysByAmount buysByAmount;
     private final Pairing pairing;
+    private final TimeLimits timeLimits;
     private final Version version;
     private final Matching matching;
     private final Responses responses;
@@ -28,6 +29,7 @@ public final class ExtendedEntry {
         this.tagging = new Tagging(state, responses.breach);
         this.buysByAmount = new BuysByAmount(state, entry, risk, matching, responses.breach);
         this.pairing = new Pairing(state);
+        this.timeLimits = new TimeLimits(state, responses.breach);
         this.version = state.version;
         this.matching = matching;
         this.responses = responses;
@@ -46,6 +48,9 @@ public final class ExtendedEntry {
         boolean waits = request.triggerKind() != TriggerKind.None;
         if (refusal == null && (waits || request.pairedWith() != 0) && version.isRollingBack()) {
             refusal = RejectReason.FeatureNotActive;
+        }
+        if (refusal == null && request.expiresAt() != 0) {
+            refusal = timeLimits.checkExpiry(request.expiresAt(), waits || Matching.mayRest(request.timeInForce()));
         }
         if (refusal == null && request.pairedWith() != 0) {
             refusal = pairing.check(ticket, request);
@@ -79,6 +84,9 @@ public final class ExtendedEntry {
         if (request.pairedWith() != 0) {
             pairing.join(ticket.order);
         }
+        if (request.expiresAt() != 0) {
+            timeLimits.setExpiry(ticket.order, request.expiresAt());
+        }
         responses.accepted(ticket, request);
     }
 
@@ -89,7 +97,7 @@ public final class ExtendedEntry {
         }
         boolean valid = request.quoteAmount() != 0
                 ? BuysByAmount.isValid(instrument, request)
-                : StopEntry.hasValidTrigger(request) && request.expiresAt() == 0;
+                : StopEntry.hasValidTrigger(request);
         return valid ? refusal : RejectReason.InvalidField;
     }
 }

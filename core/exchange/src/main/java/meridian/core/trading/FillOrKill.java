@@ -11,6 +11,7 @@ import meridian.protocol.sbe.SelfTradeRule;
 /** Walks a book as {@link Matching} would, and changes nothing. Resting orders have reserved all they need, so it is exact. */
 final class FillOrKill {
     private final Books books;
+    private final VoidOrders voids;
     private final Order resting;
     private long missing;
     private int meetings;
@@ -21,6 +22,7 @@ final class FillOrKill {
 
     FillOrKill(State state) {
         this.books = state.books;
+        this.voids = new VoidOrders(state);
         this.resting = new Order(state.orders);
     }
 
@@ -55,9 +57,9 @@ final class FillOrKill {
     /** Returns whether the walk goes on. */
     private boolean passesShown(BookSide side, int first, int account, SelfTradeRule rule) {
         for (int row = first; row != NONE; row = resting.behind()) {
-            boolean lapsed = Risk.hasLapsed(side, resting.moveTo(row));
-            boolean own = !lapsed && resting.account() == account;
-            if (!meet(lapsed || own ? 0 : resting.shown()) || own && rule != SelfTradeRule.CancelResting) {
+            boolean isVoid = voids.why(side, resting.moveTo(row)) != null;
+            boolean own = !isVoid && resting.account() == account;
+            if (!meet(isVoid || own ? 0 : resting.shown()) || own && rule != SelfTradeRule.CancelResting) {
                 return false;
             }
         }
@@ -68,7 +70,7 @@ final class FillOrKill {
     private boolean passesReserves(BookSide side, int first, int account) {
         for (int row = first; row != NONE; row = resting.behind()) {
             long reserve = resting.moveTo(row).open() - resting.shown();
-            if (reserve > 0 && resting.account() != account && !Risk.hasLapsed(side, resting) && !meet(reserve)) {
+            if (reserve > 0 && resting.account() != account && voids.why(side, resting) == null && !meet(reserve)) {
                 return false;
             }
         }

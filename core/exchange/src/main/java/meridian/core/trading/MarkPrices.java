@@ -14,7 +14,6 @@ import meridian.core.state.Pricing;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
-import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
@@ -73,7 +72,7 @@ final class MarkPrices {
         return clamp((price - index) * MILLION / index, limit);
     }
 
-    /** Is the index unless enough rests beyond it. Lapsed orders are no offer to trade, and are cancelled on the way. */
+    /** Is the index unless enough rests beyond it. Void orders are no offer to trade, and are cancelled on the way. */
     private long impactPrice(Instrument perpetual, Side side) {
         long index = perpetual.indexPrice();
         long missing = Math.max(
@@ -91,8 +90,7 @@ final class MarkPrices {
             if (Prefetch.isDueAfter(visited)) {
                 prefetch.beforeWalk(perpetual.side(side), index, 2 * visited);
             }
-            if (Risk.hasLapsed(perpetual.side(side), order)) {
-                cancels.cancel(order.row(), CancelReason.MarkMoved);
+            if (cancels.ifVoid(perpetual.side(side), order)) {
                 if (Prefetch.isDueAfter(++lapsed)) {
                     prefetch.beforeSweep(perpetual.side(side), index, Long.MAX_VALUE, 2 * lapsed);
                 }

@@ -39,6 +39,8 @@ final class Matching {
     private final SweepQuotas sweepQuotas;
     private final Settlement settlement;
     private final Cancels cancels;
+    private final VoidOrders voids;
+    private final QuoteProtection protection;
     private final Feed feed;
 
     private final Ticket resting;
@@ -51,13 +53,15 @@ final class Matching {
     private boolean releasing;
     private boolean keepsLastTrade;
 
-    Matching(State state, Settlement settlement, Cancels cancels, Feed feed) {
+    Matching(State state, Settlement settlement, Cancels cancels, QuoteProtection protection, Feed feed) {
         this.venue = state.venue;
         this.openOrders = state.openOrders;
         this.books = state.books;
         this.sweepQuotas = state.sweepQuotas;
         this.settlement = settlement;
         this.cancels = cancels;
+        this.voids = new VoidOrders(state);
+        this.protection = protection;
         this.feed = feed;
 
         this.resting = new Ticket(state);
@@ -119,6 +123,12 @@ final class Matching {
      * @param wanted the most that the order may take next at a price, or null for all that it has open
      */
     CancelReason sweep(Ticket incoming, LongUnaryOperator wanted) {
+        CancelReason stopped = meet(incoming, wanted);
+        protection.afterMeetings();
+        return stopped;
+    }
+
+    private CancelReason meet(Ticket incoming, LongUnaryOperator wanted) {
         Instrument instrument = incoming.instrument();
         BookSide side = incoming.side();
         long limit = incoming.order.price();
@@ -140,13 +150,14 @@ final class Matching {
             if (takes == 0) {
                 break;
             }
-            boolean lapsed = Risk.hasLapsed(side.opposite(), resting.order);
-            boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || lapsed || incoming.order.isImposed();
+            CancelReason whyVoid = voids.why(side.opposite(), resting.order);
+            boolean isVoid = whyVoid != null;
+            boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || isVoid || incoming.order.isImposed();
             if (unforeseen && Prefetch.isDueAfter(meetings)) {
-                prefetch.beforeSweep(side.opposite(), limit, lapsed ? Long.MAX_VALUE : takes, 2 * meetings);
+                prefetch.beforeSweep(side.opposite(), limit, isVoid ? Long.MAX_VALUE : takes, 2 * meetings);
             }
-            if (lapsed) {
-                cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
+            if (isVoid) {
+                cancels.cancel(resting, Responses.UNSOLICITED, whyVoid);
             } else if (resting.order.account() != incoming.order.account()) {
                 trade(incoming, takes, wanted, resting.order.joined() >= firstFeedNumber);
             } else if (preventSelfTrade(incoming.order.selfTradeRule())) {
@@ -189,7 +200,10 @@ final class Matching {
 
     private void execute(Ticket incoming, long quantity, long orderIdInFeed, long levelQuantity) {
         Instrument instrument = incoming.instrument();
-        settlement.begin(resting.side(), resting.order.price(), quantity);
+        long notional = settlement.begin(resting.side(), resting.order.price(), quantity);
+        if (resting.order.isQuote()) {
+            protection.onExecution(resting, notional);
+        }
         feed.traded(resting.side(), orderIdInFeed, levelQuantity);
         if (incoming.order.isImposed()) {
             // A liquidation pays no fee from which a rebate could come.

@@ -42,6 +42,7 @@ public final class OrderEntry {
     private final Matching matching;
     private final FillOrKill fillOrKill;
     private final Cancels cancels;
+    private final VoidOrders voids;
     private final Responses responses;
     private final Breach breach;
 
@@ -55,6 +56,7 @@ public final class OrderEntry {
         this.matching = matching;
         this.fillOrKill = new FillOrKill(state);
         this.cancels = cancels;
+        this.voids = new VoidOrders(state);
         this.responses = responses;
         this.breach = responses.breach;
         this.stops = new StopEntry(state, this, risk, responses);
@@ -130,6 +132,12 @@ public final class OrderEntry {
     /** For an order that has been picked up. */
     RejectReason replace(Ticket ticket, long clientOrderId, long price, long total, long trigger) {
         Order order = ticket.order;
+        if (order.isQuote()) {
+            return RejectReason.InvalidField;
+        }
+        if (voids.whyEnded(order) != null) {
+            return RejectReason.UnknownOrder;
+        }
         if (order.isWaiting() || trigger != 0) {
             return stops.replace(ticket, clientOrderId, price, total, trigger);
         }
@@ -344,7 +352,7 @@ public final class OrderEntry {
                 : breach.of(RejectReason.OutsidePriceBand, side.bandEdge(), price);
     }
 
-    private RejectReason checkPostOnly(BookSide side, long price, TimeInForce timeInForce) {
+    RejectReason checkPostOnly(BookSide side, long price, TimeInForce timeInForce) {
         return side.crosses(price) && timeInForce == TimeInForce.PostOnly
                 ? breach.of(RejectReason.WouldTake, side.opposite().bestPrice(), price)
                 : null;

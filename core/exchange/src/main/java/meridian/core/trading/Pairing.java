@@ -28,6 +28,7 @@ final class Pairing {
         boolean valid = partner.instrument() == request.instrumentId()
                 && partner.side() == request.side()
                 && !partner.has(pairs)
+                && !partner.isQuote()
                 && partner.filled() == 0
                 && (request.triggerKind() != TriggerKind.None
                         || (partner.isWaiting() && Matching.mayRest(request.timeInForce())));

@@ -24,6 +24,7 @@ final class StopReleases implements FollowUp {
     private final Risk risk;
     private final Matching matching;
     private final Cancels cancels;
+    private final VoidOrders voids;
     private final Responses responses;
     private final Ticket ticket;
     private final Order order;
@@ -36,6 +37,7 @@ final class StopReleases implements FollowUp {
         this.risk = risk;
         this.matching = matching;
         this.cancels = cancels;
+        this.voids = new VoidOrders(state);
         this.responses = responses;
         this.ticket = new Ticket(state);
         this.order = ticket.order;
@@ -49,6 +51,11 @@ final class StopReleases implements FollowUp {
     @Override
     public int doNext(Instrument book) {
         ticket.pickUp(stops.firstOrder(queues.firstQueue(book.id())));
+        CancelReason whyVoid = voids.whyEnded(order);
+        if (whyVoid != null) {
+            cancels.cancel(ticket, Responses.UNSOLICITED, whyVoid);
+            return WORK_OF_A_RELEASE;
+        }
         if (cancels.partnerOf(order)) {
             ticket.prepare(ticket.side()); // The holding may have gone with it.
         }

@@ -12,6 +12,10 @@ public record Trading(
         Tags tags,
         Cancels cancels,
         MassCancels massCancels,
+        MassQuotes massQuotes,
+        QuoteProtection protection,
+        TimeLimits timeLimits,
+        VoidCancels voidCancels,
         IndexPrices indexPrices,
         Liquidations liquidations,
         AuctionClock auctionClock,
@@ -27,7 +31,9 @@ public record Trading(
         Settlement settlement = new Settlement(state, margin, shortfalls, updates, output);
         Cancels cancels = new Cancels(state, risk, output);
         MassCancels massCancels = new MassCancels(state, cancels, output.responses());
-        Matching matching = new Matching(state, settlement, cancels, output.feed());
+        VoidCancels voidCancels = new VoidCancels(state, cancels);
+        QuoteProtection protection = new QuoteProtection(state, voidCancels, output.responses());
+        Matching matching = new Matching(state, settlement, cancels, protection, output.feed());
         Deleveraging deleveraging = new Deleveraging(state, margin, settlement, cancels, output.feed());
         OrderEntry entry = new OrderEntry(state, risk, matching, cancels, output.responses());
         AuctionCounts counts = new AuctionCounts(state, cancels, output.feed());
@@ -38,6 +44,10 @@ public record Trading(
                 state.tags,
                 cancels,
                 massCancels,
+                new MassQuotes(state, entry, risk, matching, cancels, output.responses()),
+                protection,
+                new TimeLimits(state, output.responses().breach),
+                voidCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
                 new Liquidations(state, margin, cancels, massCancels, matching, deleveraging, shortfalls, updates),
                 new AuctionClock(state, counts, output.feed()),
@@ -55,6 +65,7 @@ public record Trading(
     /** Carries on with whatever was too large for one record. */
     public void onTick() {
         tags.onTick();
+        voidCancels.onTick();
         massCancels.onTick();
         auctionClock.onTick();
         followUps.round();

@@ -136,6 +136,6 @@ public final class OwnOrders {
                                 .moveTo(state.pairs.partnerRow(order))
                                 .orderRef()
                         : 0,
-                0);
+                state.expiries.expiresAtNanos(order));
     }
 }

@@ -51,6 +51,12 @@ final class Outlet<E> {
         new MessageHeaderEncoder().wrap(buffer, 0).blockLength(blockLength).version(version.active());
     }
 
+    /** For a kind whose block ends with the last entry that is used. It must come before each {@link #send}. */
+    void endAt(int length) {
+        blockLength = length;
+        Bytes.putInt16(bytes, MessageHeaderEncoder.blockLengthEncodingOffset(), (short) length);
+    }
+
     /** It writes the record's number and time, with which every output begins. */
     void send(int key, long number) {
         invariant(blockLength >= 0, "the active version has every output that is sent");

@@ -21,12 +21,15 @@ import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.LoggedInEncoder;
 import meridian.protocol.sbe.LoggedOutEncoder;
 import meridian.protocol.sbe.MassCancelledEncoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.OrderAcceptedEncoder;
 import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.PositionChangedEncoder;
+import meridian.protocol.sbe.ProtectionTrippedEncoder;
+import meridian.protocol.sbe.QuoteAcceptedEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedEncoder;
 import meridian.protocol.sbe.StatementStartEncoder;
@@ -49,6 +52,8 @@ public final class Responses {
     private final Outlet<MassCancelledEncoder> massCancelled;
     private final Outlet<OrderTriggeredEncoder> triggered;
     private final Outlet<StopReplacedEncoder> stopReplaced;
+    private final Outlet<QuoteAcceptedEncoder> quoteAccepted;
+    private final Outlet<ProtectionTrippedEncoder> protectionTripped;
     private final Outlet<DoneEncoder> done;
     private final Outlet<LiquidatedEncoder> liquidated;
     private final Outlet<BalanceChangedEncoder> balanceChanged;
@@ -66,6 +71,9 @@ public final class Responses {
         massCancelled = outlets.open(new MassCancelledEncoder()::wrapAndApplyHeader, MassCancelledEncoder.BLOCK_LENGTH);
         triggered = outlets.open(new OrderTriggeredEncoder()::wrapAndApplyHeader, OrderTriggeredEncoder.BLOCK_LENGTH);
         stopReplaced = outlets.open(new StopReplacedEncoder()::wrapAndApplyHeader, StopReplacedEncoder.BLOCK_LENGTH);
+        quoteAccepted = outlets.open(new QuoteAcceptedEncoder()::wrapAndApplyHeader, QuoteAcceptedEncoder.BLOCK_LENGTH);
+        protectionTripped =
+                outlets.open(new ProtectionTrippedEncoder()::wrapAndApplyHeader, ProtectionTrippedEncoder.BLOCK_LENGTH);
         done = outlets.open(new DoneEncoder()::wrapAndApplyHeader, DoneEncoder.BLOCK_LENGTH);
         liquidated = outlets.open(new LiquidatedEncoder()::wrapAndApplyHeader, LiquidatedEncoder.BLOCK_LENGTH);
         balanceChanged =
@@ -209,6 +217,25 @@ public final class Responses {
     public void massCancelled(Session session, long clientOrderId, int count, boolean unfinished) {
         massCancelled.encoder.clientOrderId(clientOrderId).count(count).unfinished(unfinished ? Flag.Yes : Flag.No);
         send(massCancelled, session);
+    }
+
+    public void quoteAccepted(Session session, long clientOrderId, MassQuoteDecoder request, long[] results) {
+        QuoteAcceptedEncoder outcome = quoteAccepted.encoder;
+        outcome.clientOrderId(clientOrderId)
+                .instrumentId(request.instrumentId())
+                .bids(request.bids())
+                .asks(request.asks());
+        int entries = request.bids() + request.asks();
+        for (int index = 0; index < entries; index++) {
+            outcome.results(index, results[index]);
+        }
+        quoteAccepted.endAt(QuoteAcceptedEncoder.resultsEncodingOffset() + entries * Long.BYTES);
+        send(quoteAccepted, session);
+    }
+
+    public void protectionTripped(Session session, int fills, long notional) {
+        protectionTripped.encoder.fills(fills).notional(notional);
+        send(protectionTripped, session);
     }
 
     public void done(Session session, long clientOrderId) {

@@ -21,7 +21,7 @@ class OrderIndexTest {
 
     private final State state = new State();
     private final OrderIndex index = state.openOrders.index;
-    private final OrderRings rings = new OrderRings(state.orders, index, Order.OF_SESSION, true);
+    private final OrderRings rings = new OrderRings(state.orders, index, Order.OF_SESSION, true, false);
     private final Account account = new Account(state.accounts);
     private final Order order = new Order(state.orders);
     /** Rows by order ID, from which the session, the reference and the book follow. */

@@ -95,6 +95,10 @@ public final class KnownVersions {
             .withMessage(SetProtectionEncoder.TEMPLATE_ID)
             .withMessage(ProtectionTrippedEncoder.TEMPLATE_ID)
             .withMessage(CancelAfterEncoder.TEMPLATE_ID)
+            .withState("protection")
+            .withState("timer")
+            .withState("expiry")
+            .withState("safeguardRows")
             // Staff roles and fee tiers.
             .withMessage(SetRolesEncoder.TEMPLATE_ID)
             .withMessage(SetFeeTierEncoder.TEMPLATE_ID)

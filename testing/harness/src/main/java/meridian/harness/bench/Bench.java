@@ -1,7 +1,5 @@
 package meridian.harness.bench;
 
-import meridian.operator.local.Launch;
-import meridian.operator.local.Distribution;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -29,6 +27,8 @@ import meridian.harness.workload.WorkloadFile;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.console.Console;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
 import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;

@@ -51,7 +51,10 @@ public final class BenchOptions {
             description = "Front ends for orders. Default: by the workload's sessions.")
     int gateways;
 
-    @Option(names = "--from-release", paramLabel = "DIR", description = "Start the cluster on this unpacked release. A 'roll' then goes from that to this build.")
+    @Option(
+            names = "--from-release",
+            paramLabel = "DIR",
+            description = "Start the cluster on this unpacked release. A 'roll' then goes from that to this build.")
     Path fromRelease;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the cluster file.")

@@ -1,8 +1,5 @@
 package meridian.harness.fault;
 
-import meridian.protocol.version.KnownVersions;
-import meridian.operator.venue.Venue;
-import meridian.operator.upgrade.WindDown;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +22,10 @@ import meridian.operator.cluster.Await;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.RollingUpgrade;
+import meridian.operator.upgrade.WindDown;
+import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
+import meridian.protocol.version.KnownVersions;
 import meridian.reference.check.Evidence.Outage;
 
 /** What operators do on purpose: hand over the lead, replace the binaries, switch the rules. */
@@ -115,7 +115,7 @@ final class Changes {
             nodes.forEach(testbed::doom);
             turnBeganNanos = beganNanos;
             Distribution target = targetOf(fault, nodes.get(0));
-new RollingUpgrade(testbed.processes(), target, progress.andThen(this::noteTurn)).run();
+            new RollingUpgrade(testbed.processes(), target, progress.andThen(this::noteTurn)).run();
             String build = target.buildId();
             for (NodeStatus status : testbed.cluster().statuses(testbed.enabled())) {
                 if (status.answered() && !status.text("build").equals(build)) {
@@ -130,7 +130,11 @@ new RollingUpgrade(testbed.processes(), target, progress.andThen(this::noteTurn)
 
     private Distribution targetOf(Fault roll, NodeConfig anyNode) {
         if (older == null) {
-            older = testbed.processes().process(anyNode.name()).launch().orElseThrow().distribution();
+            older = testbed.processes()
+                    .process(anyNode.name())
+                    .launch()
+                    .orElseThrow()
+                    .distribution();
         }
         return roll.action() == Fault.Action.ROLL ? Distribution.current() : older;
     }

@@ -110,7 +110,7 @@ public final class Faults implements AutoCloseable {
                 case TRANSFER -> changes.transfer(fault);
                 case UPGRADE, ROLLBACK -> changes.switchRules(fault);
                 case ROLL, ROLL_BACK_BINARIES -> changes.roll(fault);
-case ACTIVATE_VERSION, ROLL_BACK_VERSION, FINALISE_VERSION -> changes.switchVersion(fault);
+                case ACTIVATE_VERSION, ROLL_BACK_VERSION, FINALISE_VERSION -> changes.switchVersion(fault);
             })));
         }
     }

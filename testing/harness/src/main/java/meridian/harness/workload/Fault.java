@@ -19,10 +19,10 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         ROLLBACK,
         ROLL,
         DOWN_FROM_START,
-ROLL_BACK_BINARIES,
-ACTIVATE_VERSION,
-ROLL_BACK_VERSION,
-FINALISE_VERSION;
+        ROLL_BACK_BINARIES,
+        ACTIVATE_VERSION,
+        ROLL_BACK_VERSION,
+        FINALISE_VERSION;
 
         boolean losesData() {
             return this == WIPE || this == STALE_DISK || this == CORRUPT_STATE;
@@ -71,7 +71,8 @@ FINALISE_VERSION;
         switch (action) {
             case WIPE, STALE_DISK -> require(target != Target.ALL, refusal + ": only a minority may lose its data");
             case CORRUPT_STATE -> require(target.canBeCorrupted(), refusal);
-            case UPGRADE, ROLLBACK, ACTIVATE_VERSION, ROLL_BACK_VERSION, FINALISE_VERSION -> require(target == Target.MATCHING, refusal + "; use matching");
+            case UPGRADE, ROLLBACK, ACTIVATE_VERSION, ROLL_BACK_VERSION, FINALISE_VERSION ->
+                require(target == Target.MATCHING, refusal + "; use matching");
             case ROLL, ROLL_BACK_BINARIES -> require(target == Target.ALL, refusal + "; use all");
             case TRANSFER -> require(target.isSequencer(), refusal + "; use leader");
             case DOWN_FROM_START -> require(target.isOneNode() && target != Target.LEADER, refusal);

@@ -1,5 +1,6 @@
 package meridian.operator.cli.trading;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -49,6 +50,13 @@ public final class OrderCommand extends TraderCommand {
 
     @Option(names = "--tif", paramLabel = "gtc|ioc|fok|post", description = "Default: gtc, or ioc for a market order.")
     private Life life;
+
+    @Option(
+            names = "--expires",
+            paramLabel = "TIME",
+            converter = Expiry.class,
+            description = "Cancel it then: such as 15min or 7d from now, or 2027-01-08T09:30 in UTC.")
+    private Instant expires;
 
     @Option(names = "--reduce-only", description = "Only close a position.")
     private boolean reduceOnly;
@@ -145,6 +153,9 @@ public final class OrderCommand extends TraderCommand {
         }
         if (display != null) {
             order = order.displaying(Decimals.parse(display, instrument.quantityDecimals()));
+        }
+        if (expires != null) {
+            order = order.goodTill(expires);
         }
         return reduceOnly ? order.reduceOnly() : order;
     }

@@ -1,11 +1,9 @@
 package meridian.operator.cli.venue;
 
-import meridian.operator.upgrade.WindDown;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import meridian.client.OperatorClient;
@@ -15,6 +13,7 @@ import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.upgrade.WindDown;
 import meridian.platform.NodeConfig;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.version.ClusterVersions;

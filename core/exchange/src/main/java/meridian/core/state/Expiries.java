@@ -1,0 +1,52 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.Layout;
+
+/** The times until which some orders are good. */
+public final class Expiries extends OrderAttribute {
+    private static final Layout LAYOUT = Layout.chained("expiry", 8);
+    private static final Column EXPIRES_AT = LAYOUT.number("expiresAtNanos");
+    private static final Column EARLIER = LAYOUT.derived("earlier", Layout.ROW_BITS);
+    private static final Column LATER = LAYOUT.derived("later", Layout.ROW_BITS);
+    private static final Column ORDER_ROW = LAYOUT.derived("orderRow", Layout.ROW_BITS);
+
+    private final DueTimes times;
+
+    Expiries(State state) {
+        super(state.store, state.orderAttributes, LAYOUT, ORDER_ROW);
+        times = new DueTimes(state, this, EXPIRES_AT, EARLIER, LATER);
+    }
+
+    public void add(Order order, long expiresAtNanos) {
+        int row = attach(order);
+        set(row, EXPIRES_AT, expiresAtNanos);
+        times.add(row);
+    }
+
+    /** Is 0 for an order that does not expire. */
+    public long expiresAtNanos(Order order) {
+        return order.has(this) ? get(of(order), EXPIRES_AT) : 0;
+    }
+
+    public boolean hasExpired(Order order) {
+        return order.has(this) && times.isAnyDue() && times.isDue(of(order));
+    }
+
+    /** The row of the order that expired first, or {@code NONE}. */
+    public int firstExpiredOrder() {
+        return times.isAnyDue() ? orderRow(times.firstDue()) : NONE;
+    }
+
+    @Override
+    protected void onFinished(Order order) {
+        times.remove(of(order));
+        detach(order);
+    }
+
+    @Override
+    protected void derive(int row) {
+        super.derive(row);
+        times.add(row);
+    }
+}
