@@ -52,10 +52,11 @@ public final class FollowUps {
         int book = stopQueues.takeNewlyTriggered();
         if (book != 0 && turns.pacedNanos() - venue.nowNanos() < AHEAD_FOR_A_FIRST_STEP_NANOS) {
             step(instruments.listed(book));
+            leaveTheRest();
         }
     }
 
-    /** For a record that has had its round. */
+    /** For a record that has had its round or its step. */
     void leaveTheRest() {
         stopQueues.takeNewlyTriggered();
     }
