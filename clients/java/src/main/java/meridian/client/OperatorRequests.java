@@ -11,9 +11,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.keys.ApiKey;
+import meridian.client.query.ReferenceData;
 import meridian.protocol.Credential;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.AmendAccountEncoder;
+import meridian.protocol.sbe.AmendInstrumentEncoder;
+import meridian.protocol.sbe.AmendSessionEncoder;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
@@ -309,6 +313,38 @@ public abstract class OperatorRequests {
                 .maxPrice(maxPrice)
                 .maxQuantity(maxQuantity)
                 .maxOpenInterest(maxOpenInterest));
+    }
+
+    /**
+     * Changes a book's terms while it trades. It is rejected with {@code StaleAmendment} if the book has been amended since it was looked up.
+     *
+     * @param change sets the terms that are to differ
+     */
+    public CompletableFuture<Response.Done> amendInstrument(
+            ReferenceData.Instrument book, Consumer<AmendInstrumentEncoder> change) {
+        return call(buffer ->
+                change.accept(book.presentTerms(new AmendInstrumentEncoder().wrapAndApplyHeader(buffer, 0, header()))));
+    }
+
+    /** It cancels no order, even if the account has more. */
+    public CompletableFuture<Response.Done> amendAccount(int accountId, int maxOpenOrders, int maxIcebergs) {
+        return call(buffer -> new AmendAccountEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .maxOpenOrders(maxOpenOrders)
+                .maxIcebergs(maxIcebergs));
+    }
+
+    /** The session stays logged in, and has its whole burst again. */
+    public CompletableFuture<Response.Done> amendSession(
+            int sessionId, boolean cancelOnDisconnect, int ordersPerSecond, int burst, int firmBps) {
+        return call(buffer -> new AmendSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .cancelOnDisconnect(flag(cancelOnDisconnect))
+                .ordersPerSecond(ordersPerSecond)
+                .burst(burst)
+                .firmBps(int16(firmBps)));
     }
 
     public CompletableFuture<Response.Done> blockAccount(int accountId, boolean blocked) {

@@ -2,6 +2,7 @@ package meridian.core;
 
 import java.util.function.Function;
 import meridian.core.admin.Administration;
+import meridian.core.admin.Amendments;
 import meridian.core.admin.ClearingFirms;
 import meridian.core.admin.Control;
 import meridian.core.admin.Markets;
@@ -31,6 +32,9 @@ import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Responses;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ActivateDecoder;
+import meridian.protocol.sbe.AmendAccountDecoder;
+import meridian.protocol.sbe.AmendInstrumentDecoder;
+import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelAfterDecoder;
@@ -136,6 +140,7 @@ final class Requests {
         routeMakers(trading.massQuotes(), trading.protection());
         routeMarkets(admin.markets());
         routeMembers(admin.members());
+        routeAmendments(admin.amendments(), admin.members());
         routeFirms(admin.firms());
         routeTreasury();
         routeControl(admin.control());
@@ -380,6 +385,24 @@ final class Requests {
                 StartAuctionDecoder.BLOCK_LENGTH,
                 new StartAuctionDecoder()::wrap,
                 markets.auctions::onStartAuction);
+    }
+
+    private void routeAmendments(Amendments amendments, Members members) {
+        operator(
+                AmendInstrumentDecoder.TEMPLATE_ID,
+                AmendInstrumentDecoder.BLOCK_LENGTH,
+                new AmendInstrumentDecoder()::wrap,
+                amendments::onAmendInstrument);
+        operator(
+                AmendAccountDecoder.TEMPLATE_ID,
+                AmendAccountDecoder.BLOCK_LENGTH,
+                new AmendAccountDecoder()::wrap,
+                members::onAmendAccount);
+        operator(
+                AmendSessionDecoder.TEMPLATE_ID,
+                AmendSessionDecoder.BLOCK_LENGTH,
+                new AmendSessionDecoder()::wrap,
+                members::onAmendSession);
     }
 
     private void routeFirms(ClearingFirms firms) {

@@ -37,9 +37,10 @@ final class BookReader {
                 : new BookRange.Contents(state, throughPrice, 0, entries);
     }
 
-    /** From one price to the next that is worse. */
+    /** From one price to the next that is worse. An amended book may have orders off its tick. */
     private static long tick(Core core, BookRange range) {
-        long tickSize = core.instrument(range.instrumentId()).listing().tickSize();
+        InstrumentView book = core.instrument(range.instrumentId());
+        long tickSize = book.amendments() == 0 ? book.listing().tickSize() : 1;
         return range.side() == Side.Buy ? -tickSize : tickSize;
     }
 

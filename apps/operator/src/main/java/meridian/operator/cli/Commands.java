@@ -38,6 +38,8 @@ import meridian.operator.cli.trading.ProtectCommand;
 import meridian.operator.cli.trading.QuoteCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
+import meridian.operator.cli.venue.AmendInstrumentCommand;
+import meridian.operator.cli.venue.AmendMemberCommands;
 import meridian.operator.cli.venue.ApiKeyCommand;
 import meridian.operator.cli.venue.AuctionCommand;
 import meridian.operator.cli.venue.ClearingCommands;
@@ -102,6 +104,9 @@ public final class Commands {
                             SetIndexCommand.class,
                             SetFeedsCommand.class,
                             SetLimitsCommand.class,
+                            AmendInstrumentCommand.class,
+                            AmendMemberCommands.AmendAccount.class,
+                            AmendMemberCommands.AmendSession.class,
                             IndexFeedCommand.class)),
             new Group(
                     "Upgrade",

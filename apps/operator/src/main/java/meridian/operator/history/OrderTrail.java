@@ -15,13 +15,17 @@ import meridian.protocol.sbe.BookOrderReducedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.StopReplacedDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -48,7 +52,7 @@ public final class OrderTrail implements OutputHandler {
                     ? Envelope.templateId(payload, offset)
                     : 0;
             if (sequence == orderId) {
-                if (templateId != NewOrderDecoder.TEMPLATE_ID) {
+                if (templateId != NewOrderDecoder.TEMPLATE_ID && templateId != ExtendedOrderDecoder.TEMPLATE_ID) {
                     throw new OperatorException("record " + orderId + " is no new order");
                 }
                 sessionId = writerId;
@@ -88,8 +92,14 @@ public final class OrderTrail implements OutputHandler {
     private boolean concernsOrder(DirectBuffer message, int offset) {
         int block = offset + HEADER_BYTES;
         return switch (Envelope.templateId(message, offset)) {
-            case OrderAcceptedDecoder.TEMPLATE_ID, RejectedDecoder.TEMPLATE_ID -> namedByRequest;
-            case OrderFilledDecoder.TEMPLATE_ID, OrderCancelledDecoder.TEMPLATE_ID, OrderReplacedDecoder.TEMPLATE_ID ->
+            case OrderAcceptedDecoder.TEMPLATE_ID,
+                    ExtendedOrderAcceptedDecoder.TEMPLATE_ID,
+                    RejectedDecoder.TEMPLATE_ID -> namedByRequest;
+            case OrderFilledDecoder.TEMPLATE_ID,
+                    OrderCancelledDecoder.TEMPLATE_ID,
+                    OrderReplacedDecoder.TEMPLATE_ID,
+                    OrderTriggeredDecoder.TEMPLATE_ID,
+                    StopReplacedDecoder.TEMPLATE_ID ->
                 message.getLong(block + OrderFilledDecoder.orderRefEncodingOffset()) == orderRef;
             case BookOrderAddedDecoder.TEMPLATE_ID, BookOrderReducedDecoder.TEMPLATE_ID, BookTradeDecoder.TEMPLATE_ID ->
                 message.getLong(block + BookTradeDecoder.orderIdEncodingOffset()) == orderId;

@@ -28,6 +28,14 @@ public final class ListingTerms {
     @Option(names = "--lot", required = true, description = "The quantity step, such as 0.001.")
     String lot;
 
+    @Option(
+            names = "--price-decimals",
+            description = "More than --tick has leave room for a finer one later. They can never change.")
+    byte priceDecimals;
+
+    @Option(names = "--quantity-decimals", description = "The same for --lot.")
+    byte quantityDecimals;
+
     @Option(names = "--max-price", description = "Default: " + DEFAULT_PRICE_HEADROOM + " times the reference price.")
     String maxPrice;
 
@@ -110,7 +118,9 @@ public final class ListingTerms {
         // A coarse lot is written with more decimals than it needs, if the rules ask for that.
         int fewestDecimals = base == null ? 0 : base.decimals() - ListingLimits.MAX_UNTRADED_DECIMALS;
         Units units = new Units(
-                decimalsOf("--tick", tick), Math.max(fewestDecimals, decimalsOf("--lot", lot)), quote.decimals());
+                Math.max(priceDecimals, decimalsOf("--tick", tick)),
+                Math.max(Math.max(quantityDecimals, fewestDecimals), decimalsOf("--lot", lot)),
+                quote.decimals());
         ListingLimits.checkSymbol(symbol);
         ListingLimits.checkUnits(units, base, quote);
         long tickSize = positive("--tick", tick, units.priceDecimals());
@@ -192,7 +202,7 @@ public final class ListingTerms {
         return amount;
     }
 
-    private static long parse(String term, String text, int decimals) {
+    static long parse(String term, String text, int decimals) {
         try {
             return Decimals.parse(text, decimals);
         } catch (IllegalArgumentException e) {

@@ -46,7 +46,7 @@ public final class NewLimits {
         return new Values(price, quantity, openInterest);
     }
 
-    private static long valueOr(long otherwise, String term, String text, int decimals) {
+    static long valueOr(long otherwise, String term, String text, int decimals) {
         return text == null ? otherwise : ListingTerms.positive(term, text, decimals);
     }
 }

@@ -11,6 +11,7 @@ import meridian.client.Response.OrderAccepted;
 import meridian.client.SessionException;
 import meridian.client.TraderClient;
 import meridian.client.query.QueryException;
+import meridian.client.query.ReferenceData;
 import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.cluster.Await;
 import meridian.protocol.sbe.Side;
@@ -33,6 +34,7 @@ public final class TraderSimulator {
     private static final int MAX_WANDER_STEPS = 20;
     private static final int QUOTED_STEPS = 14;
     private static final int QUOTES_KEPT = 60;
+    private static final int ROUNDS_PER_LOOK = 200;
     /** Orders are worth between these amounts of the quote asset. */
     private static final int SMALLEST_ORDER = 50;
 
@@ -54,7 +56,11 @@ public final class TraderSimulator {
                 List<Market> markets = Catalogue.of(venue).reference().instruments().stream()
                         .map(Market::new)
                         .toList();
-                while (true) {
+                for (int round = 1; ; round++) {
+                    if (round % ROUNDS_PER_LOOK == 0) {
+                        ReferenceData reference = Catalogue.of(venue).reference();
+                        markets.forEach(market -> market.follow(reference));
+                    }
                     markets.forEach(market -> market.step(maker, taker));
                     maker.awaitOutcomes(OUTCOME_TIMEOUT);
                     taker.awaitOutcomes(OUTCOME_TIMEOUT);
@@ -75,9 +81,15 @@ public final class TraderSimulator {
         private final Instrument instrument;
         private final Queue<CompletableFuture<OrderAccepted>> quotes = new ArrayDeque<>();
         private double midSteps;
+        private Instrument amended;
 
         Market(Instrument instrument) {
             this.instrument = instrument;
+            this.amended = instrument;
+        }
+
+        void follow(ReferenceData reference) {
+            amended = reference.instrument(instrument.id()).orElseThrow();
         }
 
         void step(TraderClient maker, TraderClient taker) {
@@ -96,13 +108,13 @@ public final class TraderSimulator {
         private Order order(int distanceSteps) {
             Side side = random.nextBoolean() ? Side.Buy : Side.Sell;
             long steps = Math.round(midSteps) + (side == Side.Buy ? -distanceSteps : distanceSteps);
-            long referenceTicks = instrument.referencePrice() / instrument.tickSize();
+            long referenceTicks = instrument.referencePrice() / amended.tickSize();
             long ticks = referenceTicks + steps * Math.max(1, referenceTicks / STEPS_IN_PRICE);
             double lotValue = (double) instrument.referencePrice()
-                    * instrument.lotSize()
+                    * amended.lotSize()
                     / Math.pow(10, instrument.priceDecimals() + instrument.quantityDecimals());
             long lots = (long) Math.ceil(random.nextInt(SMALLEST_ORDER, LARGEST_ORDER) / lotValue);
-            return Order.limit(instrument.id(), side, ticks * instrument.tickSize(), lots * instrument.lotSize());
+            return Order.limit(instrument.id(), side, ticks * amended.tickSize(), lots * amended.lotSize());
         }
     }
 }

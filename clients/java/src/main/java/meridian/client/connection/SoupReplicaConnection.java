@@ -61,6 +61,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
 
     /** Points the encoder at an empty request, to be filled in and given to {@link #send}. */
     protected final <E extends MessageEncoderFlyweight> E request(E encoder) {
+        request.setMemory(1, request.capacity() - 1, (byte) 0);
         return Envelope.begin(encoder, header, request, 1);
     }
 

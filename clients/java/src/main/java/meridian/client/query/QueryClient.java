@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import meridian.client.OrderName;
 import meridian.client.connection.ConnectionListener;
 import meridian.client.connection.SoupReplicaConnection;
@@ -18,6 +19,8 @@ import meridian.protocol.QueryLimits;
 import meridian.protocol.sbe.AccountQueryEncoder;
 import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MarginQueryEncoder;
+import meridian.protocol.sbe.MarginReportDecoder;
 import meridian.protocol.sbe.OrderQueryEncoder;
 import meridian.protocol.sbe.OrdersQueryEncoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
@@ -200,6 +203,20 @@ public final class QueryClient extends SoupReplicaConnection {
     /** For operators only. */
     public SessionTerms sessionTerms(int sessionId) {
         return SessionTerms.of(session(sessionId));
+    }
+
+    /** Who would be liquidated if a perpetual had these terms, by ascending ID. Each 2,000 IDs are judged at a moment of their own. For operators only. */
+    public List<EndangeredAccount> endangeredBy(int instrumentId, short maintenanceMarginBps, long tierQuantity) {
+        return IntStream.rangeClosed(0, venue().highestAccountId() / QueryLimits.ACCOUNT_IDS_PER_ANSWER)
+                .mapToObj(page -> ask(() -> request(new MarginQueryEncoder())
+                        .queryId(queryId)
+                        .minSequence(minSequence)
+                        .instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE))
+                        .maintenanceMarginBps(maintenanceMarginBps)
+                        .tierQuantity(tierQuantity)
+                        .firstAccountId(page * QueryLimits.ACCOUNT_IDS_PER_ANSWER)))
+                .flatMap(answer -> answer.all(new MarginReportDecoder(), EndangeredAccount::of).stream())
+                .toList();
     }
 
     /** Whether a client is using the session for requests. For operators only. */

@@ -3,6 +3,7 @@ package meridian.client.query;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.AssetReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
@@ -67,10 +68,36 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
             boolean staleIndex,
             long openInterest,
             List<Feed> feeds,
-            int quorum) {
+            int quorum,
+            int amendments) {
         /** Without one, a perpetual takes only closing orders. */
         public boolean hasQuorum() {
             return feeds.stream().filter(Feed::fresh).count() >= quorum;
+        }
+
+        /** Makes it an amendment that changes nothing. */
+        public AmendInstrumentEncoder presentTerms(AmendInstrumentEncoder amendment) {
+            return amendment
+                    .instrumentId((short) id)
+                    .expectedAmendments(amendments)
+                    .tickSize(tickSize)
+                    .lotSize(lotSize)
+                    .maxPrice(maxPrice)
+                    .maxQuantity(maxQuantity)
+                    .minNotional(minNotional)
+                    .maxNotional(maxNotional)
+                    .bandBps((short) bandBps)
+                    .makerFeeBps((short) makerFeeBps)
+                    .takerFeeBps((short) takerFeeBps)
+                    .initialMarginBps((short) initialMarginBps)
+                    .maintenanceMarginBps((short) maintenanceMarginBps)
+                    .liquidationFeeBps((short) liquidationFeeBps)
+                    .fundingIntervalSeconds(fundingIntervalSeconds)
+                    .indexTimeoutMillis(indexTimeoutMillis)
+                    .indexStepBps((short) indexStepBps)
+                    .tierQuantity(tierQuantity)
+                    .maxOpenInterest(maxOpenInterest)
+                    .impactNotional(impactNotional);
         }
 
         static Instrument of(InstrumentReportDecoder report) {
@@ -109,7 +136,8 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
                     report.staleIndex() == Flag.Yes,
                     report.openInterest(),
                     Feed.allOf(report),
-                    report.quorum());
+                    report.quorum(),
+                    Math.max(0, report.amendments()));
         }
     }
 
@@ -133,9 +161,10 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
         return instruments.stream().filter(instrument -> instrument.id() == id).findFirst();
     }
 
+    /** Delisted instruments may have had the symbol before. This gives one of those only if there is no other. */
     public Optional<Instrument> instrument(String symbol) {
         return instruments.stream()
                 .filter(instrument -> instrument.symbol().equals(symbol))
-                .findFirst();
+                .reduce((earlier, later) -> earlier.status() == InstrumentStatus.Delisted ? later : earlier);
     }
 }

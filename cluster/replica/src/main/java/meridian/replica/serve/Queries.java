@@ -7,6 +7,7 @@ import meridian.delivery.Question;
 import meridian.delivery.topics.Query;
 import meridian.delivery.topics.WholeQuery;
 import meridian.protocol.sbe.AccountQueryDecoder;
+import meridian.protocol.sbe.MarginQueryDecoder;
 import meridian.protocol.sbe.OrderQueryDecoder;
 import meridian.protocol.sbe.OrdersQueryDecoder;
 import meridian.protocol.sbe.QueryAnsweredEncoder;
@@ -23,8 +24,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers the queries that front ends pass on. Each answer is read from the core at a single record, whose number it carries. */
 public final class Queries {
-    private static final Set<Integer> OPERATORS_QUERIES =
-            Set.of(SessionQueryDecoder.TEMPLATE_ID, TransferQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID);
+    private static final Set<Integer> OPERATORS_QUERIES = Set.of(
+            SessionQueryDecoder.TEMPLATE_ID,
+            MarginQueryDecoder.TEMPLATE_ID,
+            TransferQueryDecoder.TEMPLATE_ID,
+            VenueQueryDecoder.TEMPLATE_ID);
 
     private static final int ACCOUNT_MICROS = 2;
     private static final int FEW_ORDERS_MICROS = 10;
@@ -117,6 +121,8 @@ public final class Queries {
             reports.session(subject);
         } else if (query.templateId() == TransferQueryDecoder.TEMPLATE_ID) {
             reports.transfer(query.subjectId());
+        } else if (query.templateId() == MarginQueryDecoder.TEMPLATE_ID) {
+            return reports.endangered(whole.as(new MarginQueryDecoder()));
         } else {
             reports.venue();
         }

@@ -3,6 +3,7 @@ package meridian.replica.serve;
 import meridian.core.Core;
 import meridian.core.state.Transfers;
 import meridian.core.view.AccountView;
+import meridian.core.view.AmendedMarginView;
 import meridian.core.view.AssetView;
 import meridian.core.view.BalanceView;
 import meridian.core.view.FeedView;
@@ -12,14 +13,18 @@ import meridian.core.view.NodeView;
 import meridian.core.view.OwnOrderView;
 import meridian.core.view.PositionView;
 import meridian.core.view.SessionView;
+import meridian.protocol.QueryLimits;
 import meridian.protocol.sbe.AccountReportEncoder;
 import meridian.protocol.sbe.AssetReportEncoder;
 import meridian.protocol.sbe.BalanceReportEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentReportEncoder;
+import meridian.protocol.sbe.MarginQueryDecoder;
+import meridian.protocol.sbe.MarginReportEncoder;
 import meridian.protocol.sbe.NodeReportEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
+import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.TransferReportEncoder;
 import meridian.protocol.sbe.VenueReportEncoder;
@@ -132,6 +137,32 @@ record Reports(Core core, Packets answer) {
         }
     }
 
+    /** Returns why not, or null. */
+    RefusalReason endangered(MarginQueryDecoder query) {
+        if (query.maintenanceMarginBps() <= 0 || query.tierQuantity() <= 0) {
+            return RefusalReason.InvalidField;
+        }
+        if (core.markPrice(query.instrumentId()) == 0) {
+            return RefusalReason.UnknownInstrument;
+        }
+        for (int next = 0; next < QueryLimits.ACCOUNT_IDS_PER_ANSWER; next++) {
+            AmendedMarginView account = core.amendedMargin(
+                    query.firstAccountId() + next,
+                    query.instrumentId(),
+                    query.maintenanceMarginBps(),
+                    query.tierQuantity());
+            if (account != null && account.equity() < account.amendedMaintenance()) {
+                answer.add(new MarginReportEncoder())
+                        .accountId(account.accountId())
+                        .size(account.size())
+                        .equity(account.equity())
+                        .maintenanceMargin(account.maintenance())
+                        .amendedMaintenanceMargin(account.amendedMaintenance());
+            }
+        }
+        return null;
+    }
+
     void venue() {
         VenueReportEncoder report = answer.add(new VenueReportEncoder())
                 .rules((short) core.control().rules())
@@ -207,7 +238,8 @@ record Reports(Core core, Packets answer) {
                 .maxOpenInterest(listing.maxOpenInterest())
                 .impactNotional(listing.impactNotional())
                 .openInterest(instrument.openInterest())
-                .quorum((short) instrument.quorum());
+                .quorum((short) instrument.quorum())
+                .amendments(instrument.amendments());
         int fresh = 0;
         for (int place = 0; place < InstrumentReportEncoder.feedsLength(); place++) {
             FeedView feed =

@@ -8,6 +8,7 @@ import meridian.core.wire.Output;
 /** The ways into the rules for operators and nodes. */
 public record Administration(
         Markets markets,
+        Amendments amendments,
         Members members,
         ClearingFirms firms,
         Treasury treasury,
@@ -18,8 +19,10 @@ public record Administration(
         ClearingFirms firms = new ClearingFirms(state, output.clearing());
         Members members =
                 new Members(state, firms, trading.massCancels(), trading.accountUpdates(), output.responses());
+        Markets markets = new Markets(state, output.feed());
         return new Administration(
-                new Markets(state, output.feed()),
+                markets,
+                new Amendments(state, markets, output),
                 members,
                 firms,
                 new Treasury(state, margin, trading.cover(), trading.accountUpdates()),

@@ -155,16 +155,19 @@ public final class Markets {
         long price = request.maxPrice() == 0 ? book.maxPrice() : request.maxPrice();
         long quantity = request.maxQuantity() == 0 ? book.maxQuantity() : request.maxQuantity();
         long openInterest = request.maxOpenInterest() == 0 ? book.maxOpenInterest() : request.maxOpenInterest();
-        if (price < book.maxPrice()
-                || !ListingLimits.allowsLargestOrder(
-                        book.tickSize(), book.lotSize(), price, quantity, book.upUnbounded(price, quantity))) {
-            return RejectReason.InvalidField;
-        }
-        refusal = book.isPerpetual() ? checkPerpetualLimits(book, price, quantity, openInterest) : null;
+        refusal = checkLimits(book, book.tickSize(), book.lotSize(), price, quantity, openInterest);
         if (refusal == null) {
             book.setLimits(price, quantity, openInterest);
         }
         return refusal;
+    }
+
+    RejectReason checkLimits(Instrument book, long tick, long lot, long price, long quantity, long openInterest) {
+        if (price < book.maxPrice()
+                || !ListingLimits.allowsLargestOrder(tick, lot, price, quantity, book.upUnbounded(price, quantity))) {
+            return RejectReason.InvalidField;
+        }
+        return book.isPerpetual() ? checkPerpetualLimits(book, price, quantity, openInterest) : null;
     }
 
     private RejectReason checkPerpetualLimits(Instrument book, long maxPrice, long maxQuantity, long maxOpenInterest) {
@@ -191,7 +194,7 @@ public final class Markets {
                 .orElse(0);
     }
 
-    private static RejectReason checkStillListed(Instrument instrument) {
+    static RejectReason checkStillListed(Instrument instrument) {
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
         }
@@ -209,7 +212,10 @@ public final class Markets {
         if (instruments.exists(listing.instrumentId())) {
             return RejectReason.AlreadyExists;
         }
-        if (ids(instruments).anyMatch(id -> Arrays.equals(instruments.listed(id).symbol(), symbol))) {
+        boolean reusesSymbols = state.version.finalised() >= 4;
+        if (ids(instruments)
+                .mapToObj(instruments::listed)
+                .anyMatch(other -> Arrays.equals(other.symbol(), symbol) && !(reusesSymbols && other.isWoundUp()))) {
             return RejectReason.DuplicateSymbol;
         }
         boolean spot = listing.kind() == InstrumentKind.Spot;

@@ -12,6 +12,7 @@ import meridian.core.state.Sessions;
 import meridian.core.state.State;
 import meridian.core.state.StreamEnds;
 import meridian.core.state.Timelines;
+import meridian.core.state.Venue;
 import meridian.core.state.Version;
 import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.MassCancels;
@@ -20,6 +21,8 @@ import meridian.core.wire.Responses;
 import meridian.protocol.Credential;
 import meridian.protocol.PasswordMark;
 import meridian.protocol.StreamHistory;
+import meridian.protocol.sbe.AmendAccountDecoder;
+import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
@@ -40,6 +43,7 @@ public final class Members {
     private static final int MAX_FIRM_BPS = 9_000;
 
     private final Version version;
+    private final Venue venue;
     private final Accounts accounts;
     private final Sessions sessions;
     private final Logins logins;
@@ -57,6 +61,7 @@ public final class Members {
 
     public Members(State state, ClearingFirms firms, MassCancels cancels, AccountUpdates updates, Responses responses) {
         this.version = state.version;
+        this.venue = state.venue;
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
@@ -74,8 +79,7 @@ public final class Members {
 
     public RejectReason onOpenAccount(OpenAccountDecoder request) {
         if (!within(request.accountId(), 1, Accounts.MAX_ID)
-                || !within(request.maxOpenOrders(), 1, MAX_OPEN_ORDERS)
-                || !within(request.maxIcebergs(), 0, MAX_ICEBERGS)) {
+                || !allowsAccount(request.maxOpenOrders(), request.maxIcebergs())) {
             return RejectReason.InvalidField;
         }
         if (accounts.exists(request.accountId())) {
@@ -105,11 +109,9 @@ public final class Members {
                 && Input.isValid(request.readOnly(), Flag.SBE_UNKNOWN)
                 && (!hasTermsOfAKey || request.kind() == SessionKind.Trader)
                 && Input.isValid(request.kind(), SessionKind.SBE_UNKNOWN)
-                && Input.isValid(request.cancelOnDisconnect(), Flag.SBE_UNKNOWN)
-                && within(request.ordersPerSecond(), 0, Sessions.MAX_ORDERS_PER_SECOND)
                 && Input.isValid(request.ordersOnly(), Flag.SBE_UNKNOWN)
-                && request.burst() >= 1
-                && within(request.firmBps(), 0, MAX_FIRM_BPS);
+                && allowsSession(
+                        request.cancelOnDisconnect(), request.ordersPerSecond(), request.burst(), request.firmBps());
         if (!valid) {
             return RejectReason.InvalidField;
         }
@@ -157,6 +159,48 @@ public final class Members {
             updates.statement(account, session, true);
         }
         return null;
+    }
+
+    public RejectReason onAmendAccount(AmendAccountDecoder request) {
+        if (version.finalised() < 4) {
+            return RejectReason.FeatureNotActive;
+        }
+        if (!account.find(request.accountId())) {
+            return RejectReason.UnknownAccount;
+        }
+        if (!allowsAccount(request.maxOpenOrders(), request.maxIcebergs())) {
+            return RejectReason.InvalidField;
+        }
+        account.setLimits(request.maxOpenOrders(), request.maxIcebergs());
+        return null;
+    }
+
+    public RejectReason onAmendSession(AmendSessionDecoder request) {
+        if (version.finalised() < 4) {
+            return RejectReason.FeatureNotActive;
+        }
+        if (!session.find(request.sessionId())) {
+            return RejectReason.UnknownSession;
+        }
+        if (!allowsSession(
+                request.cancelOnDisconnect(), request.ordersPerSecond(), request.burst(), request.firmBps())) {
+            return RejectReason.InvalidField;
+        }
+        session.setLimits(request.cancelOnDisconnect() == Flag.Yes, request.ordersPerSecond(), request.burst());
+        session.setFirmBps(request.firmBps());
+        session.restoreAllowance(venue.nowNanos());
+        return null;
+    }
+
+    private static boolean allowsAccount(int maxOpenOrders, int maxIcebergs) {
+        return within(maxOpenOrders, 1, MAX_OPEN_ORDERS) && within(maxIcebergs, 0, MAX_ICEBERGS);
+    }
+
+    private static boolean allowsSession(Flag cancelOnDisconnect, int ordersPerSecond, int burst, int firmBps) {
+        return Input.isValid(cancelOnDisconnect, Flag.SBE_UNKNOWN)
+                && within(ordersPerSecond, 0, Sessions.MAX_ORDERS_PER_SECOND)
+                && burst >= 1
+                && within(firmBps, 0, MAX_FIRM_BPS);
     }
 
     void openFirstOperator(GenesisDecoder genesis) {

@@ -2,6 +2,7 @@ package meridian.core.admin;
 
 import java.util.stream.IntStream;
 import meridian.core.state.Nodes;
+import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Version;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
@@ -74,6 +75,9 @@ public final class VersionSwitch {
                 Math.max(rulesInUse[0], state.instruments.listed(id).rules().version()));
         return rulesInUse[0] <= version.known().newestRules(earlier)
                 && (earlier > ClusterVersions.FIRST || state.openOrders.quotes() == 0) // No column marks a quote.
-                && version.savedColumns(earlier).coverAllBut(state.passing::contains, state.store.savedTables());
+                && version.savedColumns(earlier)
+                        .coverAllBut(
+                                column -> state.passing.contains(column) || column.equals(Order.FEE_RISE),
+                                state.store.savedTables());
     }
 }

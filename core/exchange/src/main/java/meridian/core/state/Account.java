@@ -57,6 +57,10 @@ public final class Account extends Cursor {
         moveTo(table.insert(id));
         table.derive(id);
         set(CLEARING_SESSION, clearingSession);
+        setLimits(maxOpenOrders, maxIcebergs);
+    }
+
+    public void setLimits(int maxOpenOrders, int maxIcebergs) {
         set(MAX_OPEN_ORDERS, maxOpenOrders);
         set(MAX_ICEBERGS, maxIcebergs);
     }

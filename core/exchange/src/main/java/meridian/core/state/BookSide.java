@@ -7,11 +7,21 @@ import meridian.protocol.sbe.Side;
  * coin toss. All of it is derived.
  */
 public final class BookSide {
+    /** From the rungs of a side to those of its prices that are off the grid. */
+    private static final long OFF_GRID = (2L * (Instruments.MAX_ID + 1)) << Ladder.RANK_BITS;
+
     public final Instrument instrument;
 
     /** Finds the position of an order on this side, or for spot the balance that it holds some of. */
     final long holdingKey;
 
+    /**
+     * The tick when this copy of the book was made. Levels lie side by side only on that grid. Other prices, which an amendment allows or
+     * leaves behind, have a second ladder, so that no order has to move when the tick changes.
+     */
+    private final long grid;
+
+    private byte leftTheGrid;
     private final byte sells;
     private final short heldAsset;
     private BookSide opposite;
@@ -25,6 +35,7 @@ public final class BookSide {
     BookSide(Instrument instrument, Side side) {
         this.instrument = instrument;
         this.sells = (byte) Sides.sells(side);
+        this.grid = instrument.tickSize();
         this.heldAsset = (short)
                 (instrument.isPerpetual() || side == Side.Buy ? instrument.quoteAsset() : instrument.baseAsset());
         this.holdingKey = instrument.isPerpetual()
@@ -78,14 +89,18 @@ public final class BookSide {
 
     /** The most aggressive price within this distance of the reference. */
     public long edge(int distanceBps) {
+        return edgeAt(Arithmetic.bps(instrument.referencePrice(), distanceBps));
+    }
+
+    private long edgeAt(long reach) {
         long tick = instrument.tickSize();
-        long reach = Arithmetic.bps(instrument.referencePrice(), distanceBps);
         long price = instrument.referencePrice() + signed(reach) + sells * (tick - 1);
         return instrument.clampPrice(price / tick * tick);
     }
 
-    void followReferencePrice() {
-        bandEdge = edge(instrument.bandBps());
+    void followReferencePrice(int leastTicks) {
+        bandEdge = edgeAt(Math.max(
+                leastTicks * instrument.tickSize(), Arithmetic.bps(instrument.referencePrice(), instrument.bandBps())));
     }
 
     /** Is 0 if the side is empty. */
@@ -104,18 +119,50 @@ public final class BookSide {
         bestLevel = level;
     }
 
-    /** Names a price among all books and sides, with better prices lower. */
+    /** Names a price among all books and sides, with better prices lower on each of the two ladders. */
     long rung(long price) {
-        return ((2L * (instrument.id() + 1 - sells)) << Ladder.RANK_BITS) - signed(price / instrument.tickSize());
+        long steps = price / grid;
+        return steps * grid == price ? origin() - signed(steps) : rungOffGrid(price);
+    }
+
+    /** That of the price itself, or of the next better one on the grid. */
+    long rungOnGrid(long price) {
+        return origin() - signed((price + (1 - sells) * (grid - 1)) / grid);
+    }
+
+    long rungOffGrid(long price) {
+        return OFF_GRID + origin() - signed(price);
+    }
+
+    /** For a rung that is about to be occupied. */
+    long use(long rung) {
+        if (rung >= OFF_GRID && !hasLeftTheGrid()) {
+            leftTheGrid++;
+            bestSum++;
+        }
+        return rung;
+    }
+
+    boolean hasLeftTheGrid() {
+        return leftTheGrid != 0;
+    }
+
+    private long origin() {
+        return (2L * (instrument.id() + 1 - sells)) << Ladder.RANK_BITS;
     }
 
     long price(long rung) {
-        return Math.abs(rung - ((2L * (instrument.id() + 1 - sells)) << Ladder.RANK_BITS)) * instrument.tickSize();
+        return rung < OFF_GRID ? Math.abs(rung - origin()) * grid : Math.abs(rung - OFF_GRID - origin());
     }
 
     /** It changes only with the instrument's copies, unless a field is damaged. */
     long sum() {
-        return holdingKey + sells + heldAsset + bandEdge + (folded(bestPrice) + bestLevel - bestSum);
+        return holdingKey
+                + sells
+                + heldAsset
+                + bandEdge
+                + grid
+                + (folded(bestPrice) + bestLevel + leftTheGrid - bestSum);
     }
 
     private static int folded(long price) {

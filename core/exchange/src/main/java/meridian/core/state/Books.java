@@ -11,6 +11,7 @@ public final class Books {
     private final Orders orders;
     private final Auctions auctions;
     private final Levels levels;
+    private final Instruments instruments;
     /** Walking a book leaves this alone, since a snapshot may do that on another thread while views are answered. */
     private final Level level;
 
@@ -18,6 +19,7 @@ public final class Books {
         this.orders = state.orders;
         this.auctions = state.auctions;
         this.levels = state.levels;
+        this.instruments = state.instruments;
         this.level = new Level(levels);
     }
 
@@ -32,7 +34,7 @@ public final class Books {
     }
 
     public int firstBehindLevelOf(Order order) {
-        return firstAt(levels.behind(order.level()));
+        return firstAt(levelBehind(instruments.peekSide(order.instrument(), order.sells()), order.level()));
     }
 
     /** The shown total at a resting order's price. */
@@ -51,7 +53,7 @@ public final class Books {
     }
 
     long enqueue(BookSide side, Order order) {
-        int joined = levels.occupy(side.rung(order.price()));
+        int joined = levels.occupy(side.use(side.rung(order.price())));
         long best = side.bestPrice();
         if (!side.reaches(best, order.price()) || best == 0) {
             side.setBest(order.price(), joined);
@@ -79,7 +81,7 @@ public final class Books {
     public long forEachOrder(Instrument instrument, Side side, long behindPrice, int enough, Consumer<Order> visitor) {
         int row = behindPrice == 0
                 ? first(instrument.side(side))
-                : firstAt(levels.behindRung(instrument.side(side).rung(behindPrice)));
+                : firstAt(levelBehindPrice(instrument.side(side), behindPrice));
         Order order = new Order(orders);
         long price = behindPrice;
         long joined = 0;
@@ -122,12 +124,39 @@ public final class Books {
     private void closeLevel(BookSide side, int emptied) {
         invariant(level.quantity() == 0, "an empty level shows nothing");
         if (emptied == side.bestLevel()) {
-            int next = levels.behind(emptied);
+            int next = levelBehind(side, emptied);
             side.setBest(next == NONE ? 0 : side.price(levels.rung(next)), next);
         }
         if (level.vacate()) {
             levels.onEmptied(Levels.page(emptied));
         }
+    }
+
+    private int levelBehind(BookSide side, int ahead) {
+        int next = levels.behind(ahead);
+        if (!side.hasLeftTheGrid()) {
+            return next;
+        }
+        long rung = levels.rung(ahead);
+        long price = side.price(rung);
+        return better(
+                side,
+                next,
+                levels.behindRung(rung == side.rungOffGrid(price) ? side.rungOnGrid(price) : side.rungOffGrid(price)));
+    }
+
+    private int levelBehindPrice(BookSide side, long price) {
+        return better(
+                side,
+                levels.behindRung(side.rungOnGrid(price)),
+                side.hasLeftTheGrid() ? levels.behindRung(side.rungOffGrid(price)) : NONE);
+    }
+
+    private int better(BookSide side, int one, int other) {
+        if (one == NONE || other == NONE) {
+            return one == NONE ? other : one;
+        }
+        return side.reaches(side.price(levels.rung(one)), side.price(levels.rung(other))) ? one : other;
     }
 
     private int firstAt(int occupied) {

@@ -64,6 +64,12 @@ public final class Drift {
         advance(perpetual, Math.abs(perpetual.fundingIndex() - fundingIndexBefore), perpetual.referencePrice());
     }
 
+    /** New margin rates count as a move that no estimate outlasts. */
+    public void onNewRates(Instrument perpetual) {
+        advance(perpetual, perpetual.referencePrice() * Arithmetic.MILLION, perpetual.referencePrice());
+        endLap();
+    }
+
     /** @param move in millionths of a price unit */
     private void advance(Instrument perpetual, long move, long mark) {
         moves += move == 0 ? 0 : 1;

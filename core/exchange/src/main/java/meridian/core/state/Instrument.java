@@ -36,6 +36,7 @@ public final class Instrument extends Cursor {
     private long lapseDistance;
     private long tickSize;
     private long lotSize;
+    private long finestLot;
     private long maxPrice;
     private long maxQuantity;
     private long minNotional;
@@ -48,6 +49,7 @@ public final class Instrument extends Cursor {
     private short quoteAsset;
     private short makerFeeBps;
     private short takerFeeBps;
+    private short listedTakerFeeBps;
     private short initialMarginBps;
     private short maintenanceMarginBps;
     private short slack;
@@ -72,11 +74,11 @@ public final class Instrument extends Cursor {
         refresh();
     }
 
-    private void refresh() {
+    void refresh() {
         long before = sumOfCopies();
         copyRow();
-        bids.followReferencePrice();
-        asks.followReferencePrice();
+        bids.followReferencePrice(table.leastBandTicks);
+        asks.followReferencePrice(table.leastBandTicks);
         sumOfCopies += sumOfCopies() - before;
     }
 
@@ -87,6 +89,7 @@ public final class Instrument extends Cursor {
         quoteAsset = (short) get(QUOTE_ASSET);
         makerFeeBps = (short) get(MAKER_FEE_BPS);
         takerFeeBps = (short) get(TAKER_FEE_BPS);
+        listedTakerFeeBps = (short) (takerFeeBps - get(Instruments.FEE_RISE));
         initialMarginBps = (short) get(INITIAL_MARGIN_BPS);
         maintenanceMarginBps = (short) get(MAINTENANCE_MARGIN_BPS);
         slack = (short) (get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK);
@@ -100,6 +103,7 @@ public final class Instrument extends Cursor {
         lapseDistance = isPerpetual() ? Arithmetic.bps(referencePrice, maintenanceMarginBps() / 2) : Long.MAX_VALUE;
         tickSize = get(TICK_SIZE);
         lotSize = get(LOT_SIZE);
+        finestLot = is(Instruments.FINEST_LOT) ? get(Instruments.FINEST_LOT) : lotSize;
         maxPrice = get(MAX_PRICE);
         maxQuantity = get(MAX_QUANTITY);
         minNotional = get(MIN_NOTIONAL);
@@ -115,12 +119,13 @@ public final class Instrument extends Cursor {
         long amounts = multiplier
                 + tierQuantity
                 + lotSize
+                + finestLot
                 + maxQuantity
                 + minNotional
                 + maxNotional
                 + maxOpenInterest
                 + baseAtoms;
-        int rates = makerFeeBps + takerFeeBps + initialMarginBps + maintenanceMarginBps + slack;
+        int rates = makerFeeBps + takerFeeBps + listedTakerFeeBps + initialMarginBps + maintenanceMarginBps + slack;
         return prices + amounts + rates + baseAsset + quoteAsset + perpetual + suspect + open + bids.sum() + asks.sum();
     }
 
@@ -174,6 +179,19 @@ public final class Instrument extends Cursor {
 
     public long lotSize() {
         return lotSize;
+    }
+
+    /** Every position is a multiple of this, whatever lots the book has had. */
+    public long finestLot() {
+        return finestLot;
+    }
+
+    public int amendments() {
+        return getInt(Instruments.AMENDMENTS);
+    }
+
+    int listedTakerFeeBps() {
+        return listedTakerFeeBps;
     }
 
     public long maxPrice() {

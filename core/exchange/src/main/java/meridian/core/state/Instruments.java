@@ -2,6 +2,7 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
+import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -18,10 +19,16 @@ import meridian.protocol.sbe.Side;
 public final class Instruments extends DenseTable {
     public static final int MAX_ID = 1023;
 
+    private static final int LEAST_BAND_TICKS = 4;
+
     static final int WIDTH = 32;
+
+    /** A difference of two fees. */
+    static final int FEE_RISE_BITS = 11;
+
     static final Layout LAYOUT = new Layout("instrument", WIDTH).reserve(2, 3, 4);
 
-    // The listing, of which only the highest price, quantity and open interest can change.
+    // The listing, as it was last amended.
     static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
     static final Column TICK_SIZE = LAYOUT.unsigned("tickSize", Layout.AMOUNT_BITS);
     static final Column LOT_SIZE = LAYOUT.unsigned("lotSize", Layout.AMOUNT_BITS);
@@ -47,6 +54,11 @@ public final class Instruments extends DenseTable {
     static final Column MAX_OPEN_INTEREST = LAYOUT.number("maxOpenInterest");
     static final Column INDEX_TIMEOUT = LAYOUT.signed("indexTimeoutMillis", Integer.SIZE);
     static final Column[] SYMBOL = LAYOUT.numbers("symbol", ListInstrumentDecoder.symbolLength() / Long.BYTES);
+
+    // These are 0 until the first amendment.
+    static final Column AMENDMENTS = LAYOUT.signed("amendments", Integer.SIZE);
+    static final Column FEE_RISE = LAYOUT.signed("feeRiseBps", FEE_RISE_BITS);
+    static final Column FINEST_LOT = LAYOUT.unsigned("finestLot", Layout.AMOUNT_BITS);
 
     // The market.
     static final Column STATUS = LAYOUT.unsigned("status", Layout.ENUM_BITS);
@@ -74,6 +86,8 @@ public final class Instruments extends DenseTable {
             Stream.generate(BitSet::new).limit(InstrumentStatus.values().length).toArray(BitSet[]::new);
     private final BookSide[] sides = new BookSide[2 * byId.length];
     private Consumer<Instrument> statusFollower;
+
+    int leastBandTicks;
 
     Instruments(Store store, Assets assets, Pricing pricing) {
         super(store, LAYOUT);
@@ -138,13 +152,8 @@ public final class Instruments extends DenseTable {
         listing.getSymbol(symbol, 0);
         setBytes(id, SYMBOL, symbol);
         set(id, KIND, listing.kind().value());
-        set(id, TICK_SIZE, listing.tickSize());
-        set(id, LOT_SIZE, listing.lotSize());
-        set(id, MAX_PRICE, listing.maxPrice());
-        set(id, MAX_QUANTITY, listing.maxQuantity());
+        setTerms(id, listing);
         set(id, LISTING_PRICE, listing.referencePrice());
-        set(id, MIN_NOTIONAL, listing.minNotional());
-        set(id, MAX_NOTIONAL, listing.maxNotional());
         set(id, MULTIPLIER, multiplier);
         set(id, DIVISOR, divisor);
         set(id, BASE_ATOMS, baseAtoms);
@@ -152,15 +161,6 @@ public final class Instruments extends DenseTable {
         set(id, QUOTE_ASSET, listing.quoteAssetId());
         set(id, PRICE_DECIMALS, listing.priceDecimals());
         set(id, QUANTITY_DECIMALS, listing.quantityDecimals());
-        set(id, BAND_BPS, listing.bandBps());
-        set(id, MAKER_FEE_BPS, listing.makerFeeBps());
-        set(id, TAKER_FEE_BPS, listing.takerFeeBps());
-        set(id, INITIAL_MARGIN_BPS, listing.initialMarginBps());
-        set(id, MAINTENANCE_MARGIN_BPS, listing.maintenanceMarginBps());
-        set(id, LIQUIDATION_FEE_BPS, listing.liquidationFeeBps());
-        set(id, TIER_QUANTITY, listing.tierQuantity());
-        set(id, MAX_OPEN_INTEREST, listing.maxOpenInterest());
-        set(id, INDEX_TIMEOUT, listing.indexTimeoutMillis());
         set(id, STATUS, InstrumentStatus.Open.value());
         set(id, RULES, venue.rules());
         set(id, REFERENCE_PRICE, listing.referencePrice());
@@ -174,6 +174,46 @@ public final class Instruments extends DenseTable {
             pricing.startInterval(id, venue.nowNanos(), 0);
         }
         return byId[id];
+    }
+
+    /** Takes from the listing only the terms that an amendment has. */
+    public void amend(Instrument book, ListInstrumentDecoder listing, long nowNanos) {
+        int id = book.id();
+        add(id, AMENDMENTS, 1);
+        set(id, FEE_RISE, listing.takerFeeBps() - book.listedTakerFeeBps());
+        set(
+                id,
+                FINEST_LOT,
+                BigInteger.valueOf(book.finestLot())
+                        .gcd(BigInteger.valueOf(listing.lotSize()))
+                        .longValueExact());
+        setTerms(id, listing);
+        pricing.amend(id, listing, nowNanos);
+        book.refresh();
+    }
+
+    private void setTerms(int id, ListInstrumentDecoder listing) {
+        set(id, TICK_SIZE, listing.tickSize());
+        set(id, LOT_SIZE, listing.lotSize());
+        set(id, MAX_PRICE, listing.maxPrice());
+        set(id, MAX_QUANTITY, listing.maxQuantity());
+        set(id, MIN_NOTIONAL, listing.minNotional());
+        set(id, MAX_NOTIONAL, listing.maxNotional());
+        set(id, BAND_BPS, listing.bandBps());
+        set(id, MAKER_FEE_BPS, listing.makerFeeBps());
+        set(id, TAKER_FEE_BPS, listing.takerFeeBps());
+        set(id, INITIAL_MARGIN_BPS, listing.initialMarginBps());
+        set(id, MAINTENANCE_MARGIN_BPS, listing.maintenanceMarginBps());
+        set(id, LIQUIDATION_FEE_BPS, listing.liquidationFeeBps());
+        set(id, INDEX_TIMEOUT, listing.indexTimeoutMillis());
+        set(id, TIER_QUANTITY, listing.tierQuantity());
+        set(id, MAX_OPEN_INTEREST, listing.maxOpenInterest());
+    }
+
+    /** Before version 4, a band could be narrower than a tick. */
+    void onVersion(int active) {
+        leastBandTicks = active < 4 ? 0 : LEAST_BAND_TICKS;
+        forEach(id -> byId[id].refresh());
     }
 
     @Override

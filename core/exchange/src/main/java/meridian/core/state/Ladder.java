@@ -13,7 +13,7 @@ import meridian.core.store.Store;
  *
  * <p>It is a tree of 64-bit masks: a bit of the lowest tier stands for a rung, and a bit of any other for a mask below
  * that is not empty. Only such masks are stored. Neighbouring prices share a mask, and no spread of prices, however
- * hostile, costs more than nine steps each way.
+ * hostile, costs more than ten steps each way.
  *
  * <p>No price can go missing unnoticed. A mask is sealed, a lost one contradicts the bit above it, and the root is never
  * empty.
@@ -23,7 +23,7 @@ final class Ladder extends KeyedTable {
     /** The tiers whose masks each lie within one side of one book. */
     private static final int SIDE_TIERS = 7;
 
-    private static final int TIERS = SIDE_TIERS + 2;
+    private static final int TIERS = SIDE_TIERS + 3;
     static final int RANK_BITS = SIDE_TIERS * TIER_BITS;
     private static final String WHOLE = "the ladder's tiers agree";
 

@@ -23,9 +23,13 @@ public final class Order extends Cursor {
     /** The columns that thread an order into one doubly linked list. */
     record Links(Column previous, Column next) {
         static Links inWord(int word, String list) {
+            return inWord(word, list, Layout.ROW_BITS);
+        }
+
+        static Links inWord(int word, String list, int bits) {
             return new Links(
-                    LAYOUT.inWord(word).derived(list + "Previous", Layout.ROW_BITS),
-                    LAYOUT.inWord(word).derived(list + "Next", Layout.ROW_BITS));
+                    LAYOUT.inWord(word).derived(list + "Previous", bits),
+                    LAYOUT.inWord(word).derived(list + "Next", bits));
         }
     }
 
@@ -36,6 +40,9 @@ public final class Order extends Cursor {
     private static final int COUNT_BITS = 54;
 
     private static final int LOW_LEVEL_BITS = 24;
+
+    /** Enough for eight times the highest capacity. */
+    private static final int ORDER_ROW_BITS = 26;
 
     static final Layout LAYOUT = new Layout("order", WIDTH);
     static final Column ORDER_REF = LAYOUT.inWord(2).unsigned("orderRef", COUNT_BITS);
@@ -56,7 +63,9 @@ public final class Order extends Cursor {
     private static final Column SELF_TRADE_RULE = LAYOUT.inWord(4).unsigned("selfTradeRule", Layout.ENUM_BITS);
     private static final Column LOW_LEVEL = LAYOUT.inWord(5).derived("lowLevel", LOW_LEVEL_BITS);
     private static final Column HIGH_LEVEL = LAYOUT.inWord(6).derived("highLevel", Layout.ROW_BITS - LOW_LEVEL_BITS);
-    static final Links QUEUE = Links.inWord(7, "queue");
+    static final Links QUEUE = Links.inWord(7, "queue", ORDER_ROW_BITS);
+    /** It is 0 until version 4 is final, so a rollback need not visit every order to see that. */
+    public static final Column FEE_RISE = LAYOUT.inWord(7).signed("feeRiseBps", Instruments.FEE_RISE_BITS);
 
     /** Until it is set, the second line holds only zeros. */
     static final Column USES_SECOND_LINE = LAYOUT.inWord(7).derived("usesSecondLine", Layout.FLAG_BITS);
@@ -99,6 +108,7 @@ public final class Order extends Cursor {
     private int reduceOnly;
     private int timeInForce;
     private int selfTradeRule;
+    private int feeRise;
     private int level;
     private int attributes;
     private int tag;
@@ -125,6 +135,7 @@ public final class Order extends Cursor {
         selfTradeRule = getInt(SELF_TRADE_RULE);
         reservedMark = get(RESERVED_MARK);
         joined = get(JOINED);
+        feeRise = getInt(FEE_RISE);
         level = (getInt(HIGH_LEVEL) << LOW_LEVEL_BITS) | getInt(LOW_LEVEL);
         if (is(USES_SECOND_LINE)) {
             readSecondLine();
@@ -161,7 +172,7 @@ public final class Order extends Cursor {
         this.price = price;
         hasRow = false;
         savedWeight = orderRef = open = shown = display = filled = filledValue = reservedMark = joined = 0;
-        session = reduceOnly = timeInForce = selfTradeRule = level = attributes = tag = 0;
+        session = reduceOnly = timeInForce = selfTradeRule = feeRise = level = attributes = tag = 0;
     }
 
     /** Follows {@link #create}, once. */
@@ -276,7 +287,8 @@ public final class Order extends Cursor {
                 + sells * SELLS.weight()
                 + reduceOnly * REDUCE_ONLY.weight()
                 + timeInForce * TIME_IN_FORCE.weight()
-                + selfTradeRule * SELF_TRADE_RULE.weight();
+                + selfTradeRule * SELF_TRADE_RULE.weight()
+                + feeRise * FEE_RISE.weight();
     }
 
     void remove() {
@@ -371,6 +383,16 @@ public final class Order extends Cursor {
         this.reservedMark = reservedMark;
     }
 
+    /** The taker's fee for which it holds, and so the most that it can pay. */
+    public int heldFeeBps(Instrument book) {
+        return book.listedTakerFeeBps() + feeRise;
+    }
+
+    /** Only while it is on no level. */
+    public void holdPresentFee(Instrument book) {
+        feeRise = book.takerFeeBps() - book.listedTakerFeeBps();
+    }
+
     public long open() {
         return open;
     }
@@ -438,7 +460,11 @@ public final class Order extends Cursor {
     /** It is the last at that level now. Its neighbour and the level are the caller's to tell. */
     void joinLevel(int level, int ahead) {
         this.level = level;
-        setWord(QUEUE.next().word(), QUEUE.previous().place(ahead) | USES_SECOND_LINE.place(get(USES_SECOND_LINE)));
+        setWord(
+                QUEUE.next().word(),
+                QUEUE.previous().place(ahead)
+                        | FEE_RISE.place(feeRise & FEE_RISE.ones())
+                        | USES_SECOND_LINE.place(get(USES_SECOND_LINE)));
         save();
     }
 

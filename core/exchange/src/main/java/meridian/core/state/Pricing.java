@@ -27,10 +27,22 @@ public final class Pricing extends DenseTable {
 
     void list(ListInstrumentDecoder listing, long nowNanos) {
         int id = insert(listing.instrumentId());
+        setTerms(id, listing);
+        set(id, SET_AT, nowNanos);
+    }
+
+    void amend(int id, ListInstrumentDecoder listing, long nowNanos) {
+        boolean newInterval = listing.fundingIntervalSeconds() != fundingIntervalSeconds(check(id));
+        setTerms(id, listing);
+        if (newInterval) {
+            scheduleFunding(id, nowNanos);
+        }
+    }
+
+    private void setTerms(int id, ListInstrumentDecoder listing) {
         set(id, INDEX_STEP_BPS, listing.indexStepBps());
         set(id, FUNDING_INTERVAL, listing.fundingIntervalSeconds());
         set(id, IMPACT_NOTIONAL, listing.impactNotional());
-        set(id, SET_AT, nowNanos);
     }
 
     public int indexStepBps(int id) {
@@ -101,9 +113,13 @@ public final class Pricing extends DenseTable {
     }
 
     public void startInterval(int id, long nowNanos, long remainder) {
-        long intervalNanos = fundingIntervalSeconds(id) * 1_000_000_000L;
-        set(id, NEXT_FUNDING, (nowNanos / intervalNanos + 1) * intervalNanos);
+        scheduleFunding(id, nowNanos);
         set(id, ACCRUED, 0);
         set(id, REMAINDER, remainder);
+    }
+
+    private void scheduleFunding(int id, long nowNanos) {
+        long intervalNanos = fundingIntervalSeconds(id) * 1_000_000_000L;
+        set(id, NEXT_FUNDING, (nowNanos / intervalNanos + 1) * intervalNanos);
     }
 }

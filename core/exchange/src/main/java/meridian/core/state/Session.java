@@ -51,6 +51,10 @@ public final class Session extends Cursor {
         moveTo(table.insert(id));
         set(KIND, kind.value());
         set(ACCOUNT, account);
+        setLimits(cancelOnDisconnect, ordersPerSecond, burst);
+    }
+
+    public void setLimits(boolean cancelOnDisconnect, int ordersPerSecond, int burst) {
         set(CANCEL_ON_DISCONNECT, cancelOnDisconnect);
         set(ORDERS_PER_SECOND, ordersPerSecond);
         set(BURST, burst);
@@ -189,6 +193,10 @@ public final class Session extends Cursor {
         if (costNanos != 0) {
             set(DUE, Math.max(get(DUE), nowNanos) + costNanos);
         }
+    }
+
+    public void restoreAllowance(long nowNanos) {
+        set(DUE, Math.min(get(DUE), nowNanos));
     }
 
     private long intervalNanos() {

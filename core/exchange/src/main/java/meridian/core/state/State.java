@@ -77,6 +77,7 @@ public final class State {
             stopQueues.lookAt(book);
         });
         passing.add(instruments, Instruments.LAST_TRADE);
+        version.follow(() -> instruments.onVersion(version.active()));
         rejectedRecords = store.add(new RejectedRecords(store));
     }
 }

@@ -8,7 +8,7 @@ import meridian.core.state.Instrument;
 /** What one exposure requires. Each tier of size adds half of the listed rates, since a large position is harder to sell. */
 public final class MarginRates {
     /** A liquidation goes down a tier at a time, so there are few. */
-    private static final long HIGHEST_TIER = 18;
+    public static final long HIGHEST_TIER = 18;
 
     private MarginRates() {}
 
@@ -18,6 +18,11 @@ public final class MarginRates {
 
     static long maintenance(Instrument perpetual, long exposure) {
         return required(maintenanceBps(perpetual, exposure), perpetual, exposure);
+    }
+
+    /** As it would be under other terms. */
+    public static long maintenance(Instrument perpetual, int listedBps, long tierQuantity, long exposure) {
+        return required(maintenanceBps(listedBps, tierQuantity, exposure), perpetual, exposure);
     }
 
     static long at(long rateBps, Instrument perpetual, long quantity) {

@@ -15,7 +15,6 @@ import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
-import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.TimeInForce;
 
@@ -199,20 +198,12 @@ final class Matching {
     }
 
     private void execute(Ticket incoming, long quantity, long orderIdInFeed, long levelQuantity) {
-        Instrument instrument = incoming.instrument();
         long notional = settlement.begin(resting.side(), resting.order.price(), quantity);
         if (resting.order.isQuote()) {
             protection.onExecution(resting, notional);
         }
         feed.traded(resting.side(), orderIdInFeed, levelQuantity);
-        if (incoming.order.isImposed()) {
-            // A liquidation pays no fee from which a rebate could come.
-            settlement.settle(resting, Liquidity.Maker, Math.max(0, instrument.makerFeeBps()));
-            settlement.settleLiquidated(incoming, Liquidity.Liquidation);
-        } else {
-            settlement.settle(resting, Liquidity.Maker, instrument.makerFeeBps());
-            settlement.settle(incoming, Liquidity.Taker, instrument.takerFeeBps());
-        }
+        settlement.settleTrade(resting, incoming);
         afterExecution(resting, incoming, resting.order.price());
     }
 

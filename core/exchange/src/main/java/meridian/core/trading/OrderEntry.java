@@ -332,12 +332,35 @@ public final class OrderEntry {
     RejectReason checkTerms(
             BookSide side, long price, long priceForMinimum, long quantity, boolean reduceOnly, boolean mayRest) {
         Instrument instrument = side.instrument;
-        if (price <= 0 || price > instrument.maxPrice() || price % instrument.tickSize() != 0) {
+        long lot = reduceOnly ? instrument.finestLot() : instrument.lotSize();
+        return checkTerms(
+                side,
+                price,
+                priceForMinimum,
+                quantity,
+                reduceOnly,
+                mayRest,
+                price % instrument.tickSize() == 0,
+                quantity % lot == 0);
+    }
+
+    /** A waiting order was on the tick and the lot when it was accepted, and no amendment since then counts against it. */
+    RejectReason checkTerms(
+            BookSide side,
+            long price,
+            long priceForMinimum,
+            long quantity,
+            boolean reduceOnly,
+            boolean mayRest,
+            boolean onTick,
+            boolean onLot) {
+        Instrument instrument = side.instrument;
+        if (price <= 0 || price > instrument.maxPrice() || !onTick) {
             return breach.offTheScale(RejectReason.InvalidPrice, instrument.tickSize(), instrument.maxPrice(), price);
         }
-        if (quantity <= 0 || quantity > instrument.maxQuantity() || quantity % instrument.lotSize() != 0) {
-            return breach.offTheScale(
-                    RejectReason.InvalidQuantity, instrument.lotSize(), instrument.maxQuantity(), quantity);
+        if (quantity <= 0 || quantity > instrument.maxQuantity() || !onLot) {
+            long lot = reduceOnly ? instrument.finestLot() : instrument.lotSize();
+            return breach.offTheScale(RejectReason.InvalidQuantity, lot, instrument.maxQuantity(), quantity);
         }
         long notional = instrument.down(price, quantity);
         long worth = priceForMinimum == price ? notional : instrument.down(priceForMinimum, quantity);

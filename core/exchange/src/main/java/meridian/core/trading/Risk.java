@@ -98,9 +98,13 @@ final class Risk {
 
     /** What an order sets aside. With no reserved mark, a spot buy's loss is its whole notional. */
     static long hold(BookSide side, long price, long reservedMark, long quantity) {
+        return hold(side, price, reservedMark, quantity, side.instrument.takerFeeBps());
+    }
+
+    private static long hold(BookSide side, long price, long reservedMark, long quantity, int feeBps) {
         Instrument instrument = side.instrument;
         long loss = instrument.up(Math.abs(price - reservedMark), quantity);
-        long cost = loss + bps(instrument.up(price, quantity), instrument.takerFeeBps());
+        long cost = loss + bps(instrument.up(price, quantity), feeBps);
         long sellsSpot = side.sells() & ~instrument.perpetualBit();
         return cost + sellsSpot * (instrument.baseAtoms(quantity) - cost);
     }
@@ -108,6 +112,7 @@ final class Risk {
     /** Opens an order that has its price and nothing open, on the terms that were checked. */
     void reserve(Ticket ticket, long quantity, long reservedMark, long hold) {
         ticket.order.setReservedMark(reservedMark);
+        ticket.order.holdPresentFee(ticket.instrument());
         ticket.order.setOpen(quantity);
         ticket.held.hold(hold);
         if (ticket.instrument().isPerpetual()) {
@@ -129,8 +134,9 @@ final class Risk {
         Order order = ticket.order;
         if (!order.isImposed()) {
             BookSide side = ticket.side();
-            long before = hold(side, order.price(), order.reservedMark(), order.open());
-            ticket.held.hold((open == 0 ? 0 : hold(side, order.price(), order.reservedMark(), open)) - before);
+            int feeBps = order.heldFeeBps(side.instrument);
+            long before = hold(side, order.price(), order.reservedMark(), order.open(), feeBps);
+            ticket.held.hold((open == 0 ? 0 : hold(side, order.price(), order.reservedMark(), open, feeBps)) - before);
         }
         order.setOpen(open);
     }

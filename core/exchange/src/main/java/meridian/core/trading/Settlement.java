@@ -58,7 +58,22 @@ final class Settlement {
         responses.executed(book, execution);
     }
 
-    void settle(Ticket ticket, Liquidity liquidity, int feeBps) {
+    /** Settles both sides. Neither pays more than it holds for, and the venue's own orders pay nothing. */
+    void settleTrade(Ticket maker, Ticket taker) {
+        Instrument instrument = maker.instrument();
+        int takerBps =
+                taker.order.isImposed() ? 0 : Math.min(instrument.takerFeeBps(), taker.order.heldFeeBps(instrument));
+        int makerBps = Math.min(instrument.makerFeeBps(), maker.order.heldFeeBps(instrument));
+        // A rebate comes out of the taker's fee.
+        settle(maker, Liquidity.Maker, Math.max(-takerBps, makerBps));
+        if (taker.order.isImposed()) {
+            settleLiquidated(taker, Liquidity.Liquidation);
+        } else {
+            settle(taker, Liquidity.Taker, takerBps);
+        }
+    }
+
+    private void settle(Ticket ticket, Liquidity liquidity, int feeBps) {
         fill(ticket, liquidity, feeBps);
         Instrument instrument = ticket.instrument();
         boolean baseIsMargin = instrument.baseAsset() == Assets.MARGIN_ASSET;

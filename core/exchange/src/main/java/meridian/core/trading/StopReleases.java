@@ -112,7 +112,14 @@ final class StopReleases implements FollowUp {
             return ticket.session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.AccountBlocked;
         }
         RejectReason refusal = entry.checkTerms(
-                ticket.side(), order.price(), priceForMinimum, order.open(), order.isReduceOnly(), order.mayRest());
+                ticket.side(),
+                order.price(),
+                priceForMinimum,
+                order.open(),
+                order.isReduceOnly(),
+                order.mayRest(),
+                true,
+                true);
         if (refusal == null && order.isReduceOnly() && order.mayRest()) {
             refusal = entry.checkRoomToReduce(ticket.account, ticket.instrument());
         }

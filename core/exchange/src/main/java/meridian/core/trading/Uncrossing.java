@@ -11,7 +11,6 @@ import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
-import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
 
 /** Executes an auction's orders at the price that its last count found, and then opens the book. */
@@ -110,8 +109,7 @@ final class Uncrossing implements FollowUp {
         Instrument book = maker.instrument();
         settlement.begin(book, auction.price(), quantity, notional(book, auction.price(), quantity));
         output.feed().traded(maker.side(), Feed.NO_ORDER, 0);
-        settlement.settle(maker, Liquidity.Maker, book.makerFeeBps());
-        settlement.settle(taker, Liquidity.Taker, book.takerFeeBps());
+        settlement.settleTrade(maker, taker);
         matching.afterExecution(maker, taker, auction.price());
         putBack(maker);
         putBack(taker);

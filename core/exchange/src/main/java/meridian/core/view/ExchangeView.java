@@ -21,6 +21,7 @@ import meridian.core.state.State;
 import meridian.core.state.Symbols;
 import meridian.core.state.Transfers;
 import meridian.core.trading.Margin;
+import meridian.core.trading.MarginRates;
 import meridian.core.trading.Totals;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.Side;
@@ -187,6 +188,23 @@ public abstract class ExchangeView {
         return new MarginView(totals.equity(), totals.initial(), totals.maintenance(), free, totals.gross());
     }
 
+    /** Is null unless the account has an exposure on that perpetual. The terms must be ones that it could be listed with. */
+    public final AmendedMarginView amendedMargin(
+            int accountId, int instrumentId, int maintenanceBps, long tierQuantity) {
+        state.visits++;
+        if (!hasAccount(accountId) || !findPosition(accountId, instrumentId)) {
+            return null;
+        }
+        Instrument perpetual = state.instruments.listed(instrumentId);
+        long exposure = position.exposure();
+        long more = MarginRates.maintenance(perpetual, maintenanceBps, tierQuantity, exposure)
+                - MarginRates.maintenance(
+                        perpetual, perpetual.maintenanceMarginBps(), perpetual.tierQuantity(), exposure);
+        Totals totals = margin.exact(accountId);
+        return new AmendedMarginView(
+                accountId, position.size(), totals.equity(), totals.maintenance(), totals.maintenance() + more);
+    }
+
     /** Allocates nothing, and for an account with margin to spare visits no position. */
     public final boolean belowMaintenance(int accountId) {
         return account.find(accountId) && !margin.isHealthy(account);
@@ -280,7 +298,8 @@ public abstract class ExchangeView {
                 instrument.openInterest(),
                 state.pricing.suspectPrices(id),
                 feeds(id),
-                state.feedPrices.quorum(id));
+                state.feedPrices.quorum(id),
+                instrument.amendments());
     }
 
     private List<FeedView> feeds(int instrumentId) {

@@ -20,4 +20,5 @@ public record InstrumentView(
         long openInterest,
         long suspectPrices,
         List<FeedView> feeds,
-        int quorum) {}
+        int quorum,
+        int amendments) {}

@@ -2,7 +2,7 @@ package meridian.core.view;
 
 import meridian.protocol.sbe.InstrumentKind;
 
-/** An instrument as it was listed. */
+/** An instrument as it was listed, or last amended. */
 public record Listing(
         int instrumentId,
         InstrumentKind kind,

@@ -40,6 +40,7 @@ public final class MarginReader {
     private final Position position;
     private final Order order;
     private final PerpetualView[] views = new PerpetualView[ExchangeView.MAX_INSTRUMENT_ID + 1];
+    private final int[] amendmentsSeen = new int[views.length];
     private MarginVisitor visitor;
     /** How many more changes that visitor may be given. */
     private int room = MOST_PER_VISITOR;
@@ -86,11 +87,13 @@ public final class MarginReader {
         return perpetuals;
     }
 
-    /** Most are as they were, and garbage stops the core's thread too. No record changes the terms. */
+    /** Most are as they were, and garbage stops the core's thread too.  */
     private PerpetualView view(Instrument book, PerpetualView last, Wanted wanted, long nowNanos) {
         PerpetualView.Side longs = side(book, 1, last, wanted, nowNanos);
         PerpetualView.Side shorts = side(book, -1, last, wanted, nowNanos);
-        boolean same = last != null
+        boolean sameTerms = last != null && amendmentsSeen[book.id()] == book.amendments();
+        amendmentsSeen[book.id()] = book.amendments();
+        boolean same = sameTerms
                 && last.mark() == book.markPrice()
                 && last.fundingIndex() == book.fundingIndex()
                 && last.openInterest() == book.openInterest()
@@ -102,7 +105,7 @@ public final class MarginReader {
                         book.id(),
                         book.markPrice(),
                         book.fundingIndex(),
-                        last == null ? terms(book) : last.terms(),
+                        sameTerms ? last.terms() : terms(book),
                         longs,
                         shorts,
                         book.openInterest());

@@ -7,10 +7,12 @@ import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Sides;
+import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AuctionUpdateEncoder;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
 import meridian.protocol.sbe.BookOrderReducedEncoder;
 import meridian.protocol.sbe.BookTradeEncoder;
+import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentUpdateEncoder;
 
 /** What the market is told. */
@@ -22,8 +24,12 @@ public final class Feed {
     private final Outlet<InstrumentUpdateEncoder> updated;
     private final Outlet<AuctionUpdateEncoder> auctionUpdated;
 
+    private final Outlet<InstrumentAmendedEncoder> amended;
+
     Feed(Outlets outlets) {
         transcript = outlets.transcript();
+        amended =
+                outlets.open(new InstrumentAmendedEncoder()::wrapAndApplyHeader, InstrumentAmendedEncoder.BLOCK_LENGTH);
         auctionUpdated =
                 outlets.open(new AuctionUpdateEncoder()::wrapAndApplyHeader, AuctionUpdateEncoder.BLOCK_LENGTH);
         updated = outlets.open(new InstrumentUpdateEncoder()::wrapAndApplyHeader, InstrumentUpdateEncoder.BLOCK_LENGTH);
@@ -53,6 +59,23 @@ public final class Feed {
                 .imbalance(imbalance)
                 .endsAt(auction.endNanos());
         auctionUpdated.send(book.id(), number);
+    }
+
+    /** The two messages end with the same terms. */
+    public void amended(Instrument instrument, AmendInstrumentDecoder request) {
+        long number = instrument.nextFeedNumber();
+        InstrumentAmendedEncoder message = amended.encoder
+                .instrumentId((short) instrument.id())
+                .number(number)
+                .amendments(instrument.amendments());
+        int terms = AmendInstrumentDecoder.tickSizeEncodingOffset();
+        message.buffer()
+                .putBytes(
+                        message.offset() + InstrumentAmendedEncoder.tickSizeEncodingOffset(),
+                        request.buffer(),
+                        request.offset() + terms,
+                        AmendInstrumentDecoder.BLOCK_LENGTH - terms);
+        amended.send(instrument.id(), number);
     }
 
     public void added(Instrument instrument, Order order, long levelQuantity) {

@@ -9,6 +9,7 @@ import meridian.delivery.topics.WholeQuery;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.AccountQueryDecoder;
 import meridian.protocol.sbe.ApiKeysQueryDecoder;
+import meridian.protocol.sbe.MarginQueryDecoder;
 import meridian.protocol.sbe.OrderQueryDecoder;
 import meridian.protocol.sbe.OrdersQueryDecoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
@@ -69,6 +70,7 @@ public final class ClientQueries implements Asker {
                 subjectId = client.decode(new ApiKeysQueryDecoder(), request).accountId();
             case OrdersQueryDecoder.TEMPLATE_ID -> whole = client.decode(new OrdersQueryDecoder(), request);
             case OrderQueryDecoder.TEMPLATE_ID -> whole = client.decode(new OrderQueryDecoder(), request);
+            case MarginQueryDecoder.TEMPLATE_ID -> whole = client.decode(new MarginQueryDecoder(), request);
             case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> {}
             default -> {
                 refuse(query.queryId(), RefusalReason.UnknownQuery); // It is of a later release.

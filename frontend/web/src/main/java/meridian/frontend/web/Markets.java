@@ -125,6 +125,11 @@ final class Markets implements Runnable {
         return Refusal.unavailable("this server has yet to learn what is listed");
     }
 
+    /** Whether another book has taken its symbol. */
+    boolean hasRelisted(Market market) {
+        return bySymbol.getOrDefault(market.symbol(), market).id() != market.id();
+    }
+
     long venueNanos() {
         requireCurrent();
         return System.nanoTime() + venueMinusLocalNanos;

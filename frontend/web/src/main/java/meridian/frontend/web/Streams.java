@@ -32,6 +32,9 @@ final class Streams {
     /** Returns false if the topic has ended. */
     private boolean publish(Topic topic) {
         try {
+            if (venue.markets().hasRelisted(topic.market)) {
+                throw Refusal.unavailable("the symbol has been listed again");
+            }
             if (!venue.books().of(topic.market).equals(topic.book)) {
                 throw Refusal.unavailable("market data has had a gap");
             }

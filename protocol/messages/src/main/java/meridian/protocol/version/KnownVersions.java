@@ -88,6 +88,10 @@ public final class KnownVersions {
             .withMessage(InstrumentAmendedEncoder.TEMPLATE_ID)
             .withMessage(MarginQueryEncoder.TEMPLATE_ID)
             .withMessage(MarginReportEncoder.TEMPLATE_ID)
+            .withState("instrument.amendments")
+            .withState("instrument.feeRiseBps")
+            .withState("instrument.finestLot")
+            .withState("order.feeRiseBps")
             .withFields(InstrumentReportEncoder.TEMPLATE_ID, InstrumentReportEncoder.amendmentsEncodingOffset())
             // Market makers.
             .withMessage(MassQuoteEncoder.TEMPLATE_ID)

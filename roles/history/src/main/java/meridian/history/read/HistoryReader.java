@@ -3,6 +3,7 @@ package meridian.history.read;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import meridian.history.HistoryException;
 import meridian.history.sql.Progress;
@@ -48,11 +49,21 @@ public final class HistoryReader {
     /** By its symbol in any case, or by its ID. */
     public Instrument instrument(String name) {
         String wanted = name.strip();
-        return instruments.values().stream()
+        List<Instrument> found = instruments.values().stream()
                 .filter(instrument -> instrument.symbol().equalsIgnoreCase(wanted)
                         || wanted.equals(Integer.toString(instrument.id())))
-                .findFirst()
-                .orElseThrow(() -> new HistoryException("the history has no instrument '" + wanted + "'"));
+                .toList();
+        if (found.size() != 1) {
+            throw new HistoryException(
+                    found.isEmpty()
+                            ? "the history has no instrument '" + wanted + "'"
+                            : wanted + " has been listed more than once; give one of the IDs "
+                                    + found.stream()
+                                            .map(Instrument::id)
+                                            .sorted()
+                                            .toList());
+        }
+        return found.get(0);
     }
 
     /** A damaged database may lack it, and must still be reconciled. */

@@ -16,7 +16,7 @@ import meridian.protocol.sbe.Side;
 final class Instrument {
     static final long HIGHEST_TIER = 18;
 
-    private static final long LEAST_BAND_TICKS = 0;
+    private static final long LEAST_BAND_TICKS = 4;
     private static final long FRACTIONAL_SLACK = 3_000;
     private static final long MAX_MAINTENANCE_BPS = 5_000;
 

@@ -49,6 +49,9 @@ public final class ApiKeyCommand {
 
     @Command(name = "create", description = "Create a key, and print its secret.")
     static final class Create extends OperatorCommand {
+        /** Staff number other sessions themselves, and would find the next number taken. */
+        private static final int LEFT_TO_STAFF = 10_000;
+
         @Parameters(paramLabel = "ACCOUNT", description = "The account's number.")
         private int accountId;
 
@@ -58,7 +61,8 @@ public final class ApiKeyCommand {
         @Option(
                 names = "--new-session",
                 paramLabel = "ID",
-                description = "An unused number for the key's session. Default: one above the highest.")
+                description =
+                        "An unused number for the key's session. Default: the next above the highest, and above 10000.")
         private int newSessionId;
 
         @Option(
@@ -109,7 +113,10 @@ public final class ApiKeyCommand {
 
         private int nextSessionId() {
             long now = venue().presentSequence();
-            return venue().query(client -> client.atLeast(now).venue().highestSessionId()) + 1;
+            return Math.max(
+                            LEFT_TO_STAFF,
+                            venue().query(client -> client.atLeast(now).venue().highestSessionId()))
+                    + 1;
         }
 
         static final class Rights {

@@ -113,7 +113,8 @@ public final class ListingCommands {
             Map<RejectReason, String> explanations = new EnumMap<>(QuorumOptions.EXPLANATIONS);
             explanations.put(
                     RejectReason.DuplicateSymbol,
-                    "an instrument, perhaps a delisted one, already has the symbol " + symbol);
+                    "an instrument already has the symbol " + symbol
+                            + ". A delisted one keeps it until its orders and positions are gone");
             explanations.put(
                     RejectReason.VenueFull,
                     "--max-open-interest at --max-price is worth more than is left of the venue's budget for perpetuals, or the replicas' heaps are full");

@@ -17,6 +17,15 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         footer = {"", "  ./meridian set-limits BTC-PERP --max-price 5000000"})
 public final class SetLimitsCommand extends OperatorCommand {
+    static final Map<RejectReason, String> EXPLANATIONS = Map.of(
+            RejectReason.OpenInterestLimit,
+            "the book's open interest is more than --max-open-interest",
+            RejectReason.PositionLimit,
+            "an account's position and orders come to more than --max-quantity",
+            RejectReason.VenueFull,
+            "--max-open-interest at --max-price is worth more than is left of the venue's budget for"
+                    + " perpetuals. Lower it, on this book or another");
+
     @Parameters(paramLabel = "INSTRUMENT", description = "A symbol or an ID.")
     private String symbol;
 
@@ -41,13 +50,6 @@ public final class SetLimitsCommand extends OperatorCommand {
                 result,
                 operator -> operator.setLimits(
                         book.id(), limits.maxPrice(), limits.maxQuantity(), limits.maxOpenInterest()),
-                Map.of(
-                        RejectReason.OpenInterestLimit,
-                        "the book's open interest is more than --max-open-interest",
-                        RejectReason.PositionLimit,
-                        "an account's position and orders come to more than --max-quantity",
-                        RejectReason.VenueFull,
-                        "--max-open-interest at --max-price is worth more than is left of the venue's budget for"
-                                + " perpetuals. Lower it, on this book or another"));
+                EXPLANATIONS);
     }
 }

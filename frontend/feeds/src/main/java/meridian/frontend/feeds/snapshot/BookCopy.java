@@ -5,7 +5,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.util.List;
 import java.util.zip.CRC32C;
 import meridian.delivery.topics.BookRange;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
+import meridian.protocol.sbe.InstrumentAmendedDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.SnapshotStartDecoder;
 import org.agrona.DirectBuffer;
@@ -27,13 +29,14 @@ public final class BookCopy {
     final int instrumentId;
     final boolean byOrder;
 
-    private final SideCopy bids = new SideCopy(Side.Buy);
-    private final SideCopy asks = new SideCopy(Side.Sell);
+    private SideCopy bids = new SideCopy(Side.Buy);
+    private SideCopy asks = new SideCopy(Side.Sell);
     private final ExpandableArrayBuffer feed = new ExpandableArrayBuffer();
     private final IntArrayList feedOffsets = new IntArrayList();
     private final CRC32C feedSum = new CRC32C();
     private int feedBytes;
     private boolean damaged;
+    private boolean amended;
     private UnsafeBuffer state;
 
     BookCopy(int instrumentId, boolean byOrder) {
@@ -42,6 +45,7 @@ public final class BookCopy {
     }
 
     void onFeed(DirectBuffer message, int offset, int length) {
+        amended |= Envelope.templateId(message, offset) == InstrumentAmendedDecoder.TEMPLATE_ID;
         feedOffsets.addInt(feedBytes);
         feed.putBytes(feedBytes, message, offset, length);
         feedSum.update(feed.byteArray(), feedBytes, length);
@@ -59,6 +63,12 @@ public final class BookCopy {
 
     /** Returns whether that was the last. An answer comes after all output that it reflects, and between records. */
     boolean add(BookRange.Contents range) {
+        if (amended) { // A place within a level is named by way of the tick, so it may now mean another.
+            amended = false;
+            bids = new SideCopy(Side.Buy);
+            asks = new SideCopy(Side.Sell);
+            return false;
+        }
         state = range.state();
         unfinished().add(range, number());
         if (asks.complete()) {
