@@ -42,6 +42,19 @@ public final class Books {
         return level.moveTo(order.level()).quantity();
     }
 
+    /** What is shown at the limit and at better prices. It stops at {@code enough}, and returns that if there are more prices than it may visit. */
+    public long shownThrough(BookSide side, long limit, long enough, int mostPrices) {
+        long shown = 0;
+        int next = side.bestLevel();
+        for (int visited = 0;
+                next != NONE && shown < enough && side.signed(side.price(levels.rung(next)) - limit) >= 0;
+                visited++) {
+            shown = visited < mostPrices ? shown + level.moveTo(next).quantity() : enough;
+            next = levels.behind(next);
+        }
+        return shown;
+    }
+
     /** Puts an order at the back of its level, just before the feed says so. Returns the level's new quantity. */
     public long add(BookSide side, Order order, long shownQuantity) {
         if (!order.hasRow()) {

@@ -1,12 +1,11 @@
 package meridian.core.view;
 
-import static meridian.core.store.Table.NONE;
-
 import java.util.ArrayList;
 import java.util.List;
 import meridian.core.state.Account;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
+import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
@@ -26,7 +25,7 @@ public final class MarginReader {
     private static final int MOST_PER_VISITOR = 65_536;
     private static final int FINISHED = Integer.MAX_VALUE;
 
-    private static final int MOST_ORDERS_COUNTED = 128;
+    private static final int MOST_PRICES_COUNTED = 128;
 
     @FunctionalInterface
     public interface Wanted {
@@ -132,22 +131,21 @@ public final class MarginReader {
                 : new PerpetualView.Side(holders, allowed, depth);
     }
 
-    /** A side with too many orders to count is taken to have enough. */
+    /** A side with too many prices to count is taken to have enough. Of icebergs, only the first order counts with what it hides. */
     private long depth(Instrument perpetual, int sign, long wanted) {
         long mark = perpetual.markPrice();
         long limit = mark - sign * Arithmetic.bps(mark, 2L * perpetual.maintenanceMarginBps() / 5);
         if (!perpetual.side(Sides.closing(sign)).crosses(limit)) {
             return 0;
         }
-        long depth = 0;
-        int row = wanted == 0 ? NONE : state.books.first(perpetual.side(Sides.opposite(Sides.closing(sign))));
-        for (int counted = 0;
-                row != NONE && depth < wanted && sign * (order.moveTo(row).price() - limit) >= 0;
-                counted++) {
-            depth = counted < MOST_ORDERS_COUNTED ? depth + order.open() : wanted;
-            row = state.books.behind(order);
+        if (wanted == 0) {
+            return 1;
         }
-        return Math.max(1, depth);
+        BookSide resting = perpetual.side(Sides.opposite(Sides.closing(sign)));
+        long shown = state.books.shownThrough(resting, limit, wanted, MOST_PRICES_COUNTED);
+        return shown >= wanted
+                ? shown
+                : shown + order.moveTo(state.books.first(resting)).open() - order.shown();
     }
 
     private void readChanges() {

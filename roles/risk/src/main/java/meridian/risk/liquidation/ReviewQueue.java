@@ -15,8 +15,7 @@ final class ReviewQueue {
     /** Each class is for margins four times those of the last. */
     private static final int CLASSES = Long.SIZE / 2;
 
-    private static final Comparator<Place> SOONEST_DUE =
-            (one, other) -> Long.signum(one.dueAtNanos() - other.dueAtNanos());
+    private static final Comparator<Place> SOONEST_DUE = (one, other) -> Long.signum(one.dueAtNanos - other.dueAtNanos);
 
     /** A place that has been given up stays until it is due, and is then dropped. */
     private final List<Queue<Place>> classes = Stream.<Queue<Place>>generate(() -> new PriorityQueue<>(SOONEST_DUE))
@@ -26,38 +25,53 @@ final class ReviewQueue {
     private final Int2ObjectHashMap<Place> places = new Int2ObjectHashMap<>();
     private int turn;
 
-    private record Place(DistressedAccount account, int sizeClass, long dueAtNanos) {}
+    /** It is used again after its turn. A new one for each review would be alive at the next collection, which stops the core to copy it. */
+    private static final class Place {
+        final DistressedAccount account;
+        final int sizeClass;
+        long dueAtNanos;
+        boolean queued;
+
+        Place(DistressedAccount account, int sizeClass) {
+            this.account = account;
+            this.sizeClass = sizeClass;
+        }
+    }
 
     /** Null if it is not here. */
     DistressedAccount find(int accountId) {
         Place place = places.get(accountId);
-        return place == null ? null : place.account();
+        return place == null ? null : place.account;
     }
 
     boolean holds(DistressedAccount account) {
         Place place = places.get(account.id());
-        return place != null && place.account() == account;
+        return place != null && place.account == account;
     }
 
     /** Whether the account is missing, or waits in too low a class because it has grown since it was added. */
     boolean lacks(Distress distress) {
         Place place = places.get(distress.accountId());
-        return place == null || place.sizeClass() < classOf(distress);
+        return place == null || place.sizeClass < classOf(distress);
     }
 
     /** It replaces any earlier entry for the same account. */
     void add(DistressedAccount account, Distress distress) {
-        places.put(account.id(), new Place(account, classOf(distress), account.dueAtNanos()));
+        places.put(account.id(), new Place(account, classOf(distress)));
         awaitTurn(account);
     }
 
     /** For the end of a review or of a rest. It does nothing unless the account belongs here. */
     void awaitTurn(DistressedAccount account) {
         Place place = places.get(account.id());
-        if (place != null && place.account() == account) {
-            Place next = new Place(account, place.sizeClass(), account.dueAtNanos());
-            places.put(account.id(), next);
-            classes.get(next.sizeClass()).add(next);
+        if (place != null && place.account == account) {
+            if (place.queued) {
+                place = new Place(account, place.sizeClass);
+                places.put(account.id(), place);
+            }
+            place.dueAtNanos = account.dueAtNanos();
+            place.queued = true;
+            classes.get(place.sizeClass).add(place);
         }
     }
 
@@ -90,10 +104,11 @@ final class ReviewQueue {
 
     private DistressedAccount firstDue(int sizeClass, long nowNanos) {
         Queue<Place> waiting = classes.get(sizeClass);
-        while (!waiting.isEmpty() && nowNanos - waiting.element().dueAtNanos() >= 0) {
+        while (!waiting.isEmpty() && nowNanos - waiting.element().dueAtNanos >= 0) {
             Place place = waiting.remove();
-            if (places.get(place.account().id()) == place) {
-                return place.account();
+            place.queued = false;
+            if (places.get(place.account.id()) == place) {
+                return place.account;
             }
         }
         return null;
