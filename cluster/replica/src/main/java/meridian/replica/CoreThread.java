@@ -16,6 +16,11 @@ final class CoreThread implements Duty {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long STOPPED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Waking the replica's thread for each batch takes a thirtieth of this one. With so many records waiting, that counts for more than a short delay. */
+    private static final int LONG_BACKLOG = 16 * HandOver.RECORDS_PER_SLOT;
+
+    private static final int BATCHES_PER_WAKING = 4;
+
     private final boolean onOrderPath;
     private final StreamTail tail;
     private final Network network;
@@ -27,6 +32,7 @@ final class CoreThread implements Duty {
     private Follower follower; // None while the replica is loading or fenced.
     private RoleLine[] lines = {};
     private long nextUpkeepNanos;
+    private int untold;
     private long idleNanos = STOPPED_NAP_NANOS;
 
     private volatile long head;
@@ -80,7 +86,11 @@ final class CoreThread implements Duty {
 
     private int follow(long nowNanos) {
         boolean decided = follower.decide(nowNanos);
-        if (decided) {
+        untold += decided ? 1 : 0;
+        boolean moreFollow =
+                decided && !follower.isStopped() && head - follower.core().sequence() > LONG_BACKLOG;
+        if (untold >= (moreFollow ? BATCHES_PER_WAKING : 1)) {
+            untold = 0;
             replicaThread.wakeUp();
         }
         if (follower.isStopped()) {
