@@ -7,17 +7,18 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Knows which chunks cannot hold a stream, so that a search need not open the thousands that were written while a trader was
- * away. Neighbouring chunks share one set of streams, and old sets are merged, which bounds its memory. Any thread may call.
+ * away. Neighbouring chunks come to share one set of streams as the archive grows, which bounds its memory. Any thread may call.
  */
 final class StreamIndex {
     static final int MOST_SETS = 512;
 
-    private static final int CHUNKS_PER_SET = 64;
+    private static final int CHUNKS_PER_NEW_SET = 64;
 
     private record SharedSet(Span span, int chunks, BitSet streams) {}
 
@@ -29,12 +30,11 @@ final class StreamIndex {
         Stream.of(sets.floorEntry(chunk.afterSequence()), sets.higherEntry(chunk.afterSequence()))
                 .filter(Objects::nonNull)
                 .map(Map.Entry::getValue)
-                .filter(set ->
-                        set.span.covers(added.span) || (set.span.touches(added.span) && set.chunks < CHUNKS_PER_SET))
+                .filter(set -> set.span.covers(added.span))
                 .findFirst()
                 .ifPresentOrElse(neighbour -> merge(neighbour, added), () -> put(added));
         if (sets.size() > MOST_SETS) {
-            mergeTheSmallestOldPair();
+            mergeAPair();
         }
     }
 
@@ -56,14 +56,16 @@ final class StreamIndex {
     }
 
     /** Most searches are for recent output, so the newest quarter stays fine. */
-    private void mergeTheSmallestOldPair() {
-        List<SharedSet> old = List.copyOf(sets.values()).subList(0, MOST_SETS * 3 / 4);
-        IntStream.range(1, old.size())
-                .filter(later -> old.get(later - 1).span.touches(old.get(later).span))
+    private void mergeAPair() {
+        List<SharedSet> all = List.copyOf(sets.values());
+        IntUnaryOperator together = later -> all.get(later - 1).chunks + all.get(later).chunks;
+        IntStream.range(1, all.size())
+                .filter(later -> all.get(later - 1).span.touches(all.get(later).span))
+                .filter(later -> later < MOST_SETS * 3 / 4 || together.applyAsInt(later) <= CHUNKS_PER_NEW_SET)
                 .boxed()
-                .min(Comparator.comparingInt(later -> old.get(later - 1).chunks + old.get(later).chunks))
+                .min(Comparator.comparingInt(together::applyAsInt))
                 .ifPresent(later -> merge(
-                        old.get(later - 1), sets.remove(old.get(later).span.afterSequence())));
+                        all.get(later - 1), sets.remove(all.get(later).span.afterSequence())));
     }
 
     private void merge(SharedSet held, SharedSet other) {

@@ -108,6 +108,20 @@ class LargeArchiveTest {
     }
 
     @Test
+    void inASmallArchiveASearchOpensOnlyTheChunksThatHaveItsStream() {
+        StreamIndex index = new StreamIndex();
+        for (long record = 1; record <= 300; record++) {
+            BitSet streams = new BitSet();
+            streams.set(StreamId.bit(record == 40 ? QUIET : BUSY));
+            index.add(chunk(record - 1, record), streams);
+        }
+
+        assertThat(LongStream.rangeClosed(1, 300)
+                        .filter(record -> index.absentThrough(chunk(record - 1, record), QUIET) == 0))
+                .containsExactly(40L);
+    }
+
+    @Test
     void gapsAreTheRecordsThatNoSoundChunkHasHoweverChunksComeAndGo() {
         Random random = new Random(1);
         for (int run = 0; run < 200; run++) {
