@@ -372,6 +372,34 @@ tests:
           - {labels: '{alertname="HistoryStalled"}', value: 1}
           - {labels: '{alertname="HistoryMayMissRecords"}', value: 1}
 
+  - name: the standby falls behind, catches up, has a sequencer that is not ready, and falls silent
+    interval: 1m
+    input_series:
+      - {series: 'up{job="meridian",node="a",role="sequencer",site="east"}', values: 1x30}
+      - {series: 'meridian_leader{node="a",site="east"}', values: 1x30}
+      - {series: 'up{job="meridian",node="s",role="sequencer",site="west"}', values: 1x24 0x5}
+      - {series: 'up{job="meridian",node="m",role="matching+gateway",site="west"}', values: 1x24 0x5}
+      - {series: 'meridian_up_and_ready{node="s",role="sequencer",site="west"}', values: 1x14 0x4 1x4 stale}
+      - {series: 'meridian_lag_ms{node="m",role="matching+gateway",site="west"}', values: 130x4 1500x4 130x14 stale}
+    promql_expr_test:
+      - {eval_time: 4m, expr: &standby 'count by (site) (ALERTS{alertstate="firing",alertname="StandbyBehind"})', exp_samples: []}
+      - {eval_time: 6m, expr: *standby, exp_samples: &west [{labels: '{site="west"}', value: 1}]}
+      - {eval_time: 12m, expr: *standby, exp_samples: []}
+      - {eval_time: 16m, expr: *standby, exp_samples: *west}
+      - {eval_time: 22m, expr: *standby, exp_samples: []}
+      - {eval_time: 26m, expr: *standby, exp_samples: *west}
+
+  - name: the standby's sequencers are no spares
+    interval: 1m
+    input_series:
+      - {series: 'meridian_voters{node="a",role="sequencer"}', values: 3x5}
+      - {series: 'meridian_up_and_ready{node="a",role="sequencer"}', values: 1x5}
+      - {series: 'meridian_up_and_ready{node="b",role="sequencer"}', values: 1x5}
+      - {series: 'meridian_up_and_ready{node="s",role="sequencer"}', values: 1x5}
+      - {series: 'meridian_standby{node="s",role="sequencer"}', values: 1x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'count(ALERTS{alertstate="firing",alertname="NoSpareSequencer"})', exp_samples: [{value: 1}]}
+
   - name: the backup falls behind, catches up, fails to copy snapshots, and dies
     interval: 1m
     input_series:

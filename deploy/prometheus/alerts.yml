@@ -1,4 +1,4 @@
-# Alerts for one cluster, whose targets carry the labels `node` and `role` (see prometheus.yml). Several roles make one
+# Alerts for one cluster, whose targets carry the labels `node`, `role` and `site` (see prometheus.yml). Several roles make one
 # label, such as risk+snapshotter.
 # `page` means that trading has stopped or may soon, or that one more fault would lose data; `ticket` can wait for the morning.
 # Runbooks are in docs/. After a change: promtool test rules alerts.test.yml
@@ -26,14 +26,14 @@ groups:
           summary: "{{ $labels.node }} held records that are not in the venue's history. Clients may have heard of them"
           runbook: runbooks/lost-quorum.md
       - alert: NoWitnessMajority
-        expr: count(meridian_uncertified == 1) >= count(meridian_uncertified) / 2
+        expr: count by (site) (meridian_uncertified == 1) >= count by (site) (meridian_uncertified) / 2
         for: 15s
         labels: {severity: page}
         annotations:
           summary: Output has stopped for want of a majority of witnesses
           runbook: runbooks/lost-quorum.md
       - alert: RoleUnavailable
-        expr: count by (role) (up{job="meridian",role!="history"}) unless count by (role) (meridian_up_and_ready == 1)
+        expr: count by (role, site) (up{job="meridian",role!="history"}) unless count by (role, site) (meridian_up_and_ready == 1)
         for: 15s
         labels: {severity: page}
         annotations:
@@ -126,7 +126,7 @@ groups:
   - name: meridian-slack
     rules:
       - alert: NoSpareSequencer
-        expr: sum(meridian_up_and_ready{role="sequencer"}) - 1 <= max(meridian_voters) / 2
+        expr: sum(meridian_up_and_ready{role="sequencer"} unless meridian_standby == 1) - 1 <= max(meridian_voters unless meridian_standby == 1) / 2
         for: 2m
         labels: {severity: page}
         annotations:
@@ -337,6 +337,20 @@ groups:
         annotations:
           summary: No backup is up to date, so the loss of the site would lose records
           runbook: backups.md
+      - alert: StandbyBehind
+        # A site without the leader needs most of its matching replicas within a second, and most of its sequencers ready.
+        expr: |
+          count by (site) (up{job="meridian",site!=""})
+            unless on (site) meridian_leader == 1
+            unless (
+              count by (site) (meridian_lag_ms{role=~"matching.*"} <= 1000) > count by (site) (up{role=~"matching.*"}) / 2
+              and count by (site) (meridian_up_and_ready{role="sequencer"} == 1) > count by (site) (up{role="sequencer"}) / 2
+            )
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The standby site {{ $labels.site }} is over a second behind, or could not take over
+          runbook: standby.md
       - alert: HistoryStalled
         expr: up{job="meridian",role="history"} unless meridian_up_and_ready == 1
         for: 30m

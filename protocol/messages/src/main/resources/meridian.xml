@@ -171,6 +171,7 @@
       <validValue name="RecordsGivenUp">3</validValue>
       <validValue name="Migrated">4</validValue>
       <validValue name="Restored">5</validValue>
+      <validValue name="Promoted" sinceVersion="4">6</validValue>
     </enum>
     <enum name="DiskLevel" encodingType="uint8">
       <validValue name="Ample">0</validValue>
@@ -687,6 +688,7 @@
     <field name="parentId" id="2" type="int64"/>
     <field name="cause" id="3" type="TimelineCause"/>
     <field name="clusterId" id="4" type="int64"/>
+    <field name="witnesses" id="5" type="NodeIds" sinceVersion="4"/>
   </sbe:message>
   <!-- From each sequencer and relay. The venue cannot do with fewer nodes of the writer's kind than the quorum. -->
   <sbe:message name="DiskReport" id="73" sinceVersion="3">

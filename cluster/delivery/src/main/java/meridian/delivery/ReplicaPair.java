@@ -98,7 +98,7 @@ public final class ReplicaPair {
         clock = node.clock();
         startSecret = role == NodeRole.GATEWAY ? node.startSecret() : 0;
         privateCopies = role == NodeRole.DROPCOPY ? new PrivateCopies() : null;
-        replicas = node.cluster().nodes(role);
+        replicas = node.site().nodes(role);
         if (replicas.isEmpty()) {
             throw new IllegalArgumentException(node.config().name() + " needs a replica with the role " + role.label());
         }

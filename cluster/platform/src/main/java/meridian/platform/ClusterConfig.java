@@ -21,6 +21,8 @@ public record ClusterConfig(
         long id) {
     public static final long NOT_FOUNDED = 0;
 
+    private static final int FIRST_WITNESSES = 3;
+
     public ClusterConfig(
             String name,
             String operatorCredential,
@@ -36,6 +38,33 @@ public record ClusterConfig(
 
     public ClusterConfig withId(long newId) {
         return new ClusterConfig(name, operatorCredential, nodes, settings, keys, newId);
+    }
+
+    /** Their names, in the file's order. The venue is founded at the first. */
+    public List<String> sites() {
+        return nodes.stream().map(NodeConfig::site).distinct().toList();
+    }
+
+    public boolean hasStandby() {
+        return sites().size() > 1;
+    }
+
+    /** The same cluster with only that site's nodes. */
+    public ClusterConfig site(String site) {
+        return withNodes(nodes.stream().filter(node -> node.site().equals(site)).toList());
+    }
+
+    public ClusterConfig firstSite() {
+        return site(nodes.get(0).site());
+    }
+
+    public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+        return new ClusterConfig(name, operatorCredential, newNodes, settings, keys, id);
+    }
+
+    /** The witnesses with which a site begins, when it founds the venue or takes it over. */
+    public List<NodeConfig> firstWitnesses() {
+        return nodes(NodeRole.MATCHING).stream().limit(FIRST_WITNESSES).toList();
     }
 
     public List<NodeConfig> nodes(NodeRole role) {

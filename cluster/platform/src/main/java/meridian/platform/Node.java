@@ -12,6 +12,19 @@ import meridian.protocol.version.ClusterVersions;
 public interface Node {
     ClusterConfig cluster();
 
+    /** The nodes that this one works with. It depends on none at another site, so a standby cannot hold the venue up. */
+    default ClusterConfig site() {
+        return cluster().site(config().site());
+    }
+
+    /** Whether the cluster has two sites, and the leader is not known to be at this node's. For any thread. */
+    default boolean standsBy() {
+        return false;
+    }
+
+    /** For whichever thread hears a sequencer say that it leads. */
+    default void onLeaderHeard(NodeConfig leader, long term) {}
+
     NodeConfig config();
 
     Clock clock();

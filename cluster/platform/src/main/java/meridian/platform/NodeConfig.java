@@ -21,6 +21,7 @@ import meridian.platform.net.HostNames;
  * @param adminHost the address of its admin port
  * @param clientHost the address of its ports for clients, if it has clients
  * @param zone what may be lost together with it, such as a data centre; empty if the cluster file names none
+ * @param site the set of nodes with which it can run the whole venue; empty if the cluster has only one
  */
 public record NodeConfig(
         int id,
@@ -31,7 +32,8 @@ public record NodeConfig(
         String clientHost,
         int port,
         Path directory,
-        String zone) {
+        String zone,
+        String site) {
     /** How many ports a node with one role uses. */
     public static final int PORTS = 4;
 
@@ -67,6 +69,20 @@ public record NodeConfig(
         this(id, name, roles, host, adminHost, clientHost, port, directory, "");
     }
 
+    /** In a cluster with one site. */
+    public NodeConfig(
+            int id,
+            String name,
+            Set<NodeRole> roles,
+            String host,
+            String adminHost,
+            String clientHost,
+            int port,
+            Path directory,
+            String zone) {
+        this(id, name, roles, host, adminHost, clientHost, port, directory, zone, "");
+    }
+
     /** With all its ports on one address. */
     public NodeConfig(int id, String name, Set<NodeRole> roles, String host, int port, Path directory) {
         this(id, name, roles, host, host, host, port, directory);
@@ -78,6 +94,10 @@ public record NodeConfig(
 
     public boolean has(NodeRole role) {
         return roles.contains(role);
+    }
+
+    public boolean sharesASiteWith(NodeConfig other) {
+        return site.equals(other.site);
     }
 
     /** The first of its roles, under which reports list it. To find out what a node does, use {@link #has}. */

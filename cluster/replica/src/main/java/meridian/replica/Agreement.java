@@ -63,7 +63,7 @@ final class Agreement {
                 ? new Attester(relays::attest, RELAYED_NANOS, follower.chains())
                 : null;
         toGateways = new Attester(gateways, 0, follower.chains());
-        node.cluster().nodes(NodeRole.RISK).forEach(risk -> riskReplicas.add(risk.id()));
+        node.site().nodes(NodeRole.RISK).forEach(risk -> riskReplicas.add(risk.id()));
     }
 
     void poll(long nowNanos, long head, boolean ringHalfFull) {

@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
-import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.FenceEncoder;
@@ -26,7 +25,7 @@ final class Announcer {
 
     private static final long ALIVE_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long GENESIS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final int FIRST_WITNESSES = 3;
+
     private static final int HEAP_MEGABYTES =
             (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() >> 20);
 
@@ -56,7 +55,7 @@ final class Announcer {
                 .incarnation(node.incarnation())
                 .oldestRules((short) 1)
                 .newestRules((short) Core.newestRules())
-                .heapMegabytes(HEAP_MEGABYTES)
+                .heapMegabytes(node.standsBy() ? 0 : HEAP_MEGABYTES) // A standby's heap must not limit the venue.
                 .sentAt(nowNanos)
                 .newestVersion(KnownVersions.ALL.newest());
         send(NodeAliveEncoder.BLOCK_LENGTH);
@@ -74,12 +73,10 @@ final class Announcer {
         genesis.rules((short) (rules == 0 ? Core.newestRules() : rules));
         genesis.retentionSeconds((int) node.cluster().get(Setting.INITIAL_RETENTION_S));
         genesis.putCredential(HexFormat.of().parseHex(node.cluster().operatorCredential()), 0, Credential.LENGTH);
-        List<NodeConfig> matching = node.cluster().nodes(NodeRole.MATCHING);
+        List<NodeConfig> witnesses = node.cluster().firstSite().firstWitnesses();
         for (int i = 0; i < GenesisEncoder.witnessesLength(); i++) {
-            genesis.witnesses(i, (short)
-                    (i < Math.min(FIRST_WITNESSES, matching.size())
-                            ? matching.get(i).id()
-                            : 0));
+            genesis.witnesses(
+                    i, (short) (i < witnesses.size() ? witnesses.get(i).id() : 0));
         }
         send(genesis.encodedLength());
     }

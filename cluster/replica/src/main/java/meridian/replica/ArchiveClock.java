@@ -25,7 +25,7 @@ final class ArchiveClock {
         this.archive = archive;
         this.own = own;
         this.peers = peers;
-        matching = node.cluster().nodes(NodeRole.MATCHING);
+        matching = node.site().nodes(NodeRole.MATCHING);
         dueNanos = node.clock().nanoTime();
     }
 

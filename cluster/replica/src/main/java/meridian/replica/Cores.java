@@ -85,7 +85,7 @@ final class Cores {
     private void stopOrAwaitSnapshot(UnknownVersionException unknown, long nowNanos) {
         boolean mayLookAgain = (startedWithoutSnapshot || parts.snapshotting != null)
                 && nowNanos - startNanos < SNAPSHOTTER_START_NANOS
-                && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty();
+                && !node.site().nodes(NodeRole.SNAPSHOTTER).isEmpty();
         life.follower().publishing().finishUnheard();
         node.admin()
                 .event(

@@ -93,7 +93,7 @@ public final class Replica implements Duty {
             Future<?> warmUp) {
         this.node = node;
         this.network = network;
-        witnessLinks = node.cluster().nodes(NodeRole.MATCHING).stream()
+        witnessLinks = node.site().nodes(NodeRole.MATCHING).stream()
                 .filter(witness -> servesOrders && witness.id() != node.config().id())
                 .map(witness -> new WitnessLink(node, network, witness, this::onAttestation))
                 .toArray(WitnessLink[]::new);

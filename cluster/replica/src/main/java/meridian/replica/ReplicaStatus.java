@@ -13,6 +13,7 @@ import meridian.platform.Admin;
 import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.replica.certify.ChainHistory;
+import meridian.replica.host.Bearing;
 
 /** What a replica shows on its admin port. The replica's thread writes it and the port's threads read it. */
 final class ReplicaStatus {
@@ -50,6 +51,7 @@ final class ReplicaStatus {
     private volatile boolean riskIsCurrent;
     private volatile boolean heldBack;
     private volatile long echoNanos;
+    private volatile Bearing bearing = Bearing.NONE;
     private long headMovedNanos;
     private long appliedMovedNanos;
 
@@ -61,6 +63,10 @@ final class ReplicaStatus {
         admin.gauge("sequence", "The newest number applied", () -> applied);
         admin.gauge(
                 "sequence_time_ms", "The time stamp of the newest record applied", () -> appliedTimeNanos / 1_000_000);
+        admin.gauge(
+                "lag_ms",
+                "The newest record applied was sequenced at most this long ago",
+                () -> TimeUnit.NANOSECONDS.toMillis(bearing.lagNanos(clock.nanoTime(), appliedTimeNanos)));
         admin.gauge("head", "The newest number known to exist", () -> head);
         admin.gauge("certified", "A majority of witnesses agrees up to here", () -> certified);
         admin.gauge("catch_up_seconds", "Time left to catch up; -1 if unknown", () -> secondsToCatchUp);
@@ -105,8 +111,9 @@ final class ReplicaStatus {
         heldBack = byArchive;
     }
 
-    void onEcho(long delayNanos) {
-        echoNanos = delayNanos;
+    void onEcho(long nowNanos, Echo echo) {
+        echoNanos = echo.delayNanos(nowNanos);
+        bearing = echo.bearing();
     }
 
     void update(long nowNanos, Follower follower, Progress progress, long knownHead) {

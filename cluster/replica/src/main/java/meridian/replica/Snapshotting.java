@@ -35,6 +35,7 @@ final class Snapshotting {
     /** Witnesses that have been silent this long may be the ones that are asking. */
     private static final long UNCERTIFIED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private final Node node;
     private final Announcer announcer;
     private final SnapshotWriter writer;
     private final SnapshotKeeper keeper;
@@ -49,7 +50,7 @@ final class Snapshotting {
     private final BooleanSupplier mayServe;
     private ArchiveWriter outputs;
     private long coreStart;
-    private long passedOverMarker;
+    private long judgedMarker;
     private long wantedAfterMarker = -1;
 
     Snapshotting(
@@ -63,6 +64,7 @@ final class Snapshotting {
             Executor replicaThread,
             BooleanSupplier mayServe,
             Predicate<Stamp> isForeign) {
+        this.node = node;
         this.announcer = announcer;
         this.writer = writer;
         this.keeper = keeper;
@@ -150,14 +152,14 @@ final class Snapshotting {
         long marker = core.lastMarker();
         int proposer = core.lastMarkerProposer();
         boolean passedOver = proposer != 0 && !turns.savesMarkerOf(proposer);
-        if (passedOver && marker > passedOverMarker) {
-            passedOverMarker = marker;
+        if (passedOver && marker > judgedMarker) {
             wantedAfterMarker = turns.nobodySavesMarkerOf(proposer) ? marker : -1;
             onDemand.leaveToAnother(marker);
         }
+        judgedMarker = proposer == 0 ? judgedMarker : Math.max(judgedMarker, marker);
         onDemand.update(
                 nowNanos,
-                progress.current(nowNanos) || follower.isLentOut() || writer.isWriting(),
+                !node.standsBy() && (progress.current(nowNanos) || follower.isLentOut() || writer.isWriting()),
                 core.sequence(),
                 Math.max(coreStart, writer.published()));
         if (progress.stalledNanos(nowNanos) > UNCERTIFIED_NANOS) {
@@ -168,11 +170,10 @@ final class Snapshotting {
         }
         long sinceMarkerNanos = core.timeNanos() - core.lastMarkerTimeNanos();
         boolean awaited = onDemand.wantsMarker(marker) || marker == wantedAfterMarker;
-        boolean due = awaited
-                || schedule.isDue(core.sequence() - marker, sinceMarkerNanos)
+        boolean due = schedule.isDue(core.sequence() - marker, sinceMarkerNanos)
                 || keeper.wantsMarker(marker)
                 || marker < core.lastChange();
-        if (due && core.started() && !writer.isWriting()) {
+        if ((awaited || (due && !node.standsBy())) && core.started() && !writer.isWriting()) {
             turns.onDue(nowNanos, marker, proposer, awaited, () -> announcer.markSnapshot(marker));
         }
         boolean ownCopyMayCome = !passedOver && (writer.isWriting() || sinceMarkerNanos <= OWN_COPY_GRACE_NANOS);

@@ -104,7 +104,7 @@ final class Supervision {
         finalVersion.poll(follower);
         decideWhetherLive(nowNanos, warm);
         parts.status.onHeldBack(parts.snapshotting != null && parts.snapshotting.holdsCoreBack());
-        parts.status.onEcho(agreement.echo().delayNanos(nowNanos));
+        parts.status.onEcho(nowNanos, agreement.echo());
         parts.status.update(nowNanos, follower, agreement.progress(), head);
         if (!parts.saving.isReadingCore() && !skipAhead(nowNanos, head)) {
             review(nowNanos);

@@ -20,6 +20,8 @@ import meridian.sequencer.consensus.Consensus;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.rejoin.Position;
+import meridian.sequencer.standby.Promotion;
+import meridian.sequencer.standby.Standby;
 import meridian.stream.block.Timelines;
 
 /** What a sequencer shows and offers on its admin port. */
@@ -51,8 +53,11 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.fact("log_ends_at", () -> consensus.logEndSequence().orElse(-1L));
         admin.fact("timeline", () -> Timelines.nameOf(applier.timelines().currentId()));
         admin.fact("members", this::memberNames);
-        admin.readiness("consensus", consensus::whyNotServing);
-        admin.readiness("stream", applier::whyNotReady);
+        Standby standby = consensus.standby();
+        admin.readiness("consensus", () -> standby.standsBy() ? standby.whyNotReady() : consensus.whyNotServing());
+        admin.readiness("stream", () -> standby.standsBy() ? Optional.empty() : applier.whyNotReady());
+        admin.action("plan-promotion", this::planPromotion);
+        admin.action("promote", this::promote);
 
         admin.action("transfer", this::transfer);
         admin.action("members", this::changeMembers);
@@ -102,6 +107,22 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 TimeUnit.NANOSECONDS.toSeconds(consensus.time().venueClock().acceptStep());
         node.admin().event("clock", applier.sequence(), "an operator has moved venue time " + seconds + " s forward");
         return Map.of("step_s", seconds);
+    }
+
+    private Object planPromotion(Map<String, String> parameters) throws IOException {
+        Optional<Promotion> underWay = consensus.standby().underWay();
+        return Map.of(
+                "under_way",
+                underWay.isPresent(),
+                "promotion",
+                (underWay.isPresent() ? underWay.get() : consensus.standby().plan()).fields());
+    }
+
+    private Object promote(Map<String, String> parameters) throws IOException {
+        Promotion promotion = Promotion.of(name -> required(parameters, name));
+        logDecision("promote after record " + promotion.lastSequence() + ", " + required(parameters, "reason"));
+        consensus.standby().promote(promotion);
+        return promotion.fields();
     }
 
     private Object putBack(Map<String, String> parameters) throws IOException {

@@ -20,6 +20,7 @@ import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.rejoin.BootMemory;
 import meridian.sequencer.rejoin.RejoinGuard;
+import meridian.sequencer.standby.Supersession;
 import meridian.stream.log.StreamLog;
 
 /**
@@ -51,6 +52,7 @@ public final class Sequencer {
 
     private static void start(Node node, boolean newCluster, BootMemory memory, boolean ownsProcess)
             throws IOException {
+        Supersession.setAsideIfSuperseded(node);
         Network consensusNetwork = node.newNetwork();
         Network streamNetwork = node.newNetwork();
         StreamLog stream = StreamLog.open(node);

@@ -30,7 +30,7 @@ final class Detour implements AutoCloseable {
         this.timelineId = timelineId;
         this.node = node;
         this.network = network;
-        relays = new ArrayList<>(node.cluster().nodes(NodeRole.RELAY).stream()
+        relays = new ArrayList<>(node.site().nodes(NodeRole.RELAY).stream()
                 .filter(relay -> !relay.host().equals(node.config().host()))
                 .map(NodeConfig::peerAddress)
                 .toList());

@@ -71,7 +71,7 @@ public final class RelayTail implements StreamTail {
         List<LocalRelay> local = new ArrayList<>();
         List<RelayConnection> all = new ArrayList<>();
         for (NodeConfig relay : node.cluster().nodes(NodeRole.RELAY)) {
-            RelayConnection connection = new RelayConnection(node, network, relay.peerAddress());
+            RelayConnection connection = new RelayConnection(node, network, relay);
             all.add(connection);
             if (relay.host().equals(node.config().host())) {
                 local.add(new LocalRelay(relay.directory(), connection, nowNanos));

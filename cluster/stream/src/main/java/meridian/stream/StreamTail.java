@@ -1,6 +1,7 @@
 package meridian.stream;
 
 import java.util.Optional;
+import meridian.platform.Miniature;
 import meridian.protocol.RecordHandler;
 import meridian.stream.block.Timelines;
 
@@ -9,6 +10,9 @@ import meridian.stream.block.Timelines;
  * only ever yields records that a majority of sequencers vouch for.
  */
 public interface StreamTail extends AutoCloseable {
+    /** Every witness attests each multiple of this, so that even under load their words can be compared. */
+    int ATTESTED_BY_ALL = Miniature.size(4096, 16);
+
     /** Sets the number of the next record to be read. */
     void seek(long sequence);
 

@@ -4,6 +4,7 @@ import meridian.core.admin.Administration;
 import meridian.core.state.State;
 import meridian.core.trading.Trading;
 import meridian.core.wire.Input;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 
 /**
@@ -29,11 +30,16 @@ final class TimelineChange {
     }
 
     void onSequencersRecord() {
-        if (!input.isWhole(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.BLOCK_LENGTH)) {
+        if (!input.isWhole(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.witnessesEncodingOffset())) {
             state.version.noteRefused(state.venue.sequence());
         } else if (started.timelineId() != 0 && started.timelineId() != state.timelines.currentId()) {
             state.timelines.begin(started.timelineId(), started.causeRaw(), state.venue);
             onTimelineStarted();
+            if (started.causeRaw() == TimelineCause.Promoted.value()
+                    && input.holds(TimelineStartedDecoder.BLOCK_LENGTH)) {
+                admin.control().onPromotion(started);
+                admin.markets().onPromotion();
+            }
         }
     }
 

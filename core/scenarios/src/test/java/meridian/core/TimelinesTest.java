@@ -10,6 +10,7 @@ import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.core.view.TimelineView;
 import meridian.protocol.Channel;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,43 @@ class TimelinesTest {
         send.service(Sender.NODE);
 
         assertThat(exchange.core.control().timelines()).hasSize(1);
+    }
+
+    @Test
+    void aPromotionReplacesTheWitnessesAndLeavesOnlyCancels() {
+        Trader alice = exchange.trader(Exchange.SPOT, 1_000);
+        long order = alice.buys(1).at(100);
+        send.setStatus(PERPETUAL, InstrumentStatus.Halted);
+
+        promote(send);
+
+        assertThat(exchange.core.control().witnesses()).containsExactly(21, 22);
+        assertThat(exchange.core.instrument(Exchange.SPOT).status()).isEqualTo(InstrumentStatus.CancelOnly);
+        assertThat(exchange.core.instrument(PERPETUAL).status()).isEqualTo(InstrumentStatus.Halted);
+        exchange.expectBids(Exchange.SPOT, Exchange.level(1, 100));
+        alice.cancels(order);
+        alice.buys(1).at(100);
+        exchange.expectBids(Exchange.SPOT);
+    }
+
+    @Test
+    void butNotBeforeVersionFour() {
+        Exchange old = Exchange.foundedOn(3);
+
+        promote(old.send);
+
+        assertThat(old.core.control().witnesses()).containsExactly(Sender.NODE);
+        assertThat(old.core.instrument(Exchange.SPOT).status()).isEqualTo(InstrumentStatus.Open);
+    }
+
+    private static void promote(Sender send) {
+        send.write(new TimelineStartedEncoder()::wrapAndApplyHeader)
+                .timelineId(-71)
+                .cause(TimelineCause.Promoted)
+                .witnesses(0, (short) 22)
+                .witnesses(1, (short) 21)
+                .witnesses(2, (short) 1024);
+        send.service(0);
     }
 
     @Test

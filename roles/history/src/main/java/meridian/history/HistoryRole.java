@@ -72,7 +72,7 @@ public final class HistoryRole implements Duty {
 
     private HistoryRole(Node node, Network network, Database target) {
         this.node = node;
-        List<InetSocketAddress> addresses = node.cluster().nodes(NodeRole.RELAY).stream()
+        List<InetSocketAddress> addresses = node.site().nodes(NodeRole.RELAY).stream()
                 .map(NodeConfig::peerAddress)
                 .toList();
         relays = new Feeder(node.clock(), network, addresses, Source::isConfirmed);

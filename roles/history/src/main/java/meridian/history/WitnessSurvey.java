@@ -22,6 +22,9 @@ final class WitnessSurvey {
     private final PeerClient peers;
     private final List<NodeConfig> replicas;
     private final Checkpoints checkpoints;
+    /** The quickest answers may then be a standby's, which have no vote, so the others have until the next round. */
+    private final boolean hasStandby;
+
     private final Set<Integer> beingAsked = new HashSet<>();
     private Checkpoint.Asked open;
     private int roundsOpen;
@@ -31,6 +34,7 @@ final class WitnessSurvey {
     WitnessSurvey(Node node, PeerClient peers, Checkpoints checkpoints) {
         this.peers = peers;
         this.checkpoints = checkpoints;
+        hasStandby = node.cluster().hasStandby();
         replicas = node.cluster().nodes(NodeRole.MATCHING);
         nextRoundNanos = node.clock().nanoTime();
     }
@@ -42,7 +46,7 @@ final class WitnessSurvey {
         }
         nextRoundNanos = nowNanos + ROUND_NANOS;
         if (open == null || hasEnoughAnswers(open) || ++roundsOpen == ROUNDS_OF_PATIENCE) {
-            if (roundsOpen == ROUNDS_OF_PATIENCE) {
+            if (roundsOpen == ROUNDS_OF_PATIENCE || (hasStandby && open != null)) {
                 checkpoints.add(open); // One answer is enough if there is only one witness.
             }
             open = new Checkpoint.Asked(headAtLastRound, venue.idAt(headAtLastRound), new HashMap<>());
@@ -65,7 +69,7 @@ final class WitnessSurvey {
             if (failure == null && chains.length == 1) {
                 asked.chains().put(replica.id(), chains[0]);
             }
-            if (hasEnoughAnswers(asked)) {
+            if (hasEnoughAnswers(asked) && !hasStandby) {
                 checkpoints.add(asked);
             }
         });

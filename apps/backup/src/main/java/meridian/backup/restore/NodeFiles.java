@@ -1,10 +1,10 @@
 package meridian.backup.restore;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.backup.BackupException;
 import meridian.platform.ClusterConfig;
@@ -69,7 +69,7 @@ record NodeFiles(ClusterConfig cluster, List<NodeConfig> nodes) {
         }
         staging.close();
         for (NodeConfig node : nodes) {
-            force(node.directory());
+            SharedDisk.forceTree(node.directory());
         }
         for (NodeConfig node : nodes) {
             Files.delete(mark(node));
@@ -79,14 +79,20 @@ record NodeFiles(ClusterConfig cluster, List<NodeConfig> nodes) {
 
     private void write(NodeConfig node, Restored restored, Staging staging) throws IOException {
         Path directory = node.directory();
-        if (node.has(NodeRole.SEQUENCER)) {
-            List<Integer> voters = cluster.nodes(NodeRole.SEQUENCER).stream()
+        // The venue goes on where its witnesses are. A standby's sequencers start empty.
+        NodeConfig witness = cluster.node(IntStream.of(restored.core().control().witnesses())
+                        .findFirst()
+                        .orElse(0))
+                .orElse(cluster.nodes().get(0));
+        boolean votes = node.has(NodeRole.SEQUENCER) && node.sharesASiteWith(witness);
+        if (votes) {
+            List<Integer> voters = cluster.site(node.site()).nodes(NodeRole.SEQUENCER).stream()
                     .map(NodeConfig::id)
                     .toList();
             InitialFiles.write(directory, cluster, voters, restored.numbering());
             OriginalMark.markAsCopy(directory);
         }
-        if (node.has(NodeRole.SEQUENCER) || node.has(NodeRole.RELAY)) {
+        if (votes || node.has(NodeRole.RELAY)) {
             copy(staging.streamDirectory(), directory);
             TimelinesFile.write(directory, restored.timelines());
         }
@@ -104,15 +110,6 @@ record NodeFiles(ClusterConfig cluster, List<NodeConfig> nodes) {
         Path copy = Files.createDirectories(nodeDirectory.resolve(folder.getFileName()));
         for (Path file : contentsOf(folder)) {
             Files.copy(file, copy.resolve(file.getFileName()));
-        }
-    }
-
-    private static void force(Path path) throws IOException {
-        for (Path within : contentsOf(path)) {
-            force(within);
-        }
-        try (FileChannel file = FileChannel.open(path)) {
-            file.force(true);
         }
     }
 

@@ -8,6 +8,7 @@ import meridian.operator.cli.backup.BackupCommand;
 import meridian.operator.cli.backup.RestoreCommand;
 import meridian.operator.cli.history.FillsCommand;
 import meridian.operator.cli.history.HashesCommand;
+import meridian.operator.cli.history.LostCommand;
 import meridian.operator.cli.history.ReconcileCommand;
 import meridian.operator.cli.history.RehearseCommand;
 import meridian.operator.cli.history.ReplayCommand;
@@ -19,7 +20,9 @@ import meridian.operator.cli.nodes.DownCommand;
 import meridian.operator.cli.nodes.FoundCommand;
 import meridian.operator.cli.nodes.KeysCommand;
 import meridian.operator.cli.nodes.MigrateCommand;
+import meridian.operator.cli.nodes.MoveCommand;
 import meridian.operator.cli.nodes.NodeCommand;
+import meridian.operator.cli.nodes.PromoteCommand;
 import meridian.operator.cli.nodes.ReaddressCommand;
 import meridian.operator.cli.nodes.RejectRecordCommand;
 import meridian.operator.cli.nodes.SequencerCommands;
@@ -138,6 +141,7 @@ public final class Commands {
                             SequencerCommands.AcceptTime.class,
                             SequencerCommands.PutBack.class,
                             SequencerCommands.OverrideGuard.class)),
+            new Group("Change sites", List.of(MoveCommand.class, PromoteCommand.class, LostCommand.class)),
             new Group("Back up", List.of(BackupCommand.class, RestoreCommand.class)),
             new Group(
                     "Look back",

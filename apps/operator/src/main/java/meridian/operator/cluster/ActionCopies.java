@@ -98,11 +98,12 @@ public final class ActionCopies {
         }
     }
 
-    /** Returns whether the note is as safe as this cluster can make it. Its nodes may all share one machine. */
+    /** Returns whether the note is as safe as this cluster can make it. Its site's nodes may all share one machine. */
     private boolean copy(Note note) {
         ClusterConfig newest = newestFile();
         List<NodeConfig> keepers = newest.nodes().stream().filter(this::mayKeep).toList();
-        boolean oneMachine = keepers.stream().allMatch(this::isNeighbour);
+        boolean oneMachine =
+                keepers.stream().filter(node.config()::sharesASiteWith).allMatch(this::isNeighbour);
         CompletableFuture<Void> safe = note.sequenced().copy();
         Consumer<NodeConfig> onKept = keeper -> {
             if (oneMachine || !isNeighbour(keeper)) {

@@ -48,6 +48,17 @@ public final class Cluster {
         return config.node(name).orElseThrow(() -> new OperatorException(noSuchNode(config, name)));
     }
 
+    /** One of the two. */
+    public ClusterConfig site(String name) {
+        if (!config.hasStandby()) {
+            throw new OperatorException("the cluster file has no second site: see docs/standby.md");
+        } else if (!config.sites().contains(name)) {
+            throw new OperatorException(
+                    "the cluster has no site '" + name + "'; its sites are " + String.join(" and ", config.sites()));
+        }
+        return config.site(name);
+    }
+
     public static String noSuchNode(ClusterConfig config, String name) {
         List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
         return "the cluster has no node '" + name + "'; its nodes are " + String.join(", ", names);

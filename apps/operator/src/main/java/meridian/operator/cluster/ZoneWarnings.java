@@ -13,7 +13,6 @@ import meridian.platform.Setting;
 
 /** Says what the venue would lack if it lost one zone, and what to add. Where no zone is named, each machine counts as one. */
 public final class ZoneWarnings {
-    private static final int FIRST_WITNESSES = 3;
 
     private final ClusterConfig cluster;
     private final List<NodeConfig> voters;
@@ -24,24 +23,32 @@ public final class ZoneWarnings {
     private ZoneWarnings(ClusterConfig cluster, List<NodeStatus> statuses) {
         this.cluster = cluster;
         List<String> members = Cluster.leaderAmong(statuses)
+                .filter(leader -> cluster.nodes().contains(leader.node()))
                 .map(leader -> leader.texts("members"))
                 .orElse(List.of());
         voters = cluster.nodes(NodeRole.SEQUENCER).stream()
                 .filter(node -> members.isEmpty() || members.contains(node.name()))
                 .toList();
         List<Integer> witnessIds = NodeStatus.witnessIds(statuses);
-        witnesses = cluster.nodes(NodeRole.MATCHING).stream()
-                .filter(node -> witnessIds.isEmpty() || witnessIds.contains(node.id()))
-                .limit(witnessIds.isEmpty() ? FIRST_WITNESSES : witnessIds.size())
+        List<NodeConfig> named = cluster.nodes(NodeRole.MATCHING).stream()
+                .filter(node -> witnessIds.contains(node.id()))
                 .toList();
+        witnesses = named.isEmpty() ? cluster.firstWitnesses() : named;
         sessions = statuses.stream()
                 .filter(status -> status.node().has(NodeRole.ORDERS))
                 .mapToLong(status -> status.number("sessions"))
                 .sum();
     }
 
-    /** None for a cluster on one machine that names no zone. */
+    /** Each site is judged by itself, as if it were the venue. */
     public static List<String> of(ClusterConfig cluster, List<NodeStatus> statuses) {
+        return cluster.sites().stream()
+                .flatMap(site -> ofSite(cluster.site(site), statuses).stream())
+                .toList();
+    }
+
+    /** None for a site on one machine that names no zone. */
+    private static List<String> ofSite(ClusterConfig cluster, List<NodeStatus> statuses) {
         Map<String, List<NodeConfig>> zones = cluster.nodes().stream()
                 .collect(Collectors.groupingBy(ZoneWarnings::zoneOf, TreeMap::new, Collectors.toList()));
         if (zones.size() == 1 && cluster.nodes().get(0).zone().isEmpty()) {
@@ -55,7 +62,9 @@ public final class ZoneWarnings {
     }
 
     private static String zoneOf(NodeConfig node) {
-        return node.zone().isEmpty() ? "the machine " + node.host() : "zone " + node.zone();
+        return node.zone().isEmpty()
+                ? "the machine " + node.host()
+                : "zone " + node.zone() + (node.site().isEmpty() ? "" : " of " + node.site());
     }
 
     private List<String> lacksWithout(List<NodeConfig> lost) {

@@ -56,7 +56,7 @@ public final class Console {
     private static Map<String, ?> scrapeTarget(NodeConfig node) {
         return Map.of(
                 "targets", List.of(node.adminHost() + ":" + node.port()),
-                "labels", Map.of("node", node.name(), "role", node.rolesLabel()));
+                "labels", Map.of("node", node.name(), "role", node.rolesLabel(), "site", node.site()));
     }
 
     /** A page first asks those for which no order waits. A front end's key shows it too little of the others. */

@@ -33,11 +33,13 @@ import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
-import meridian.replica.lineage.Stamp;
+import meridian.protocol.links.Feed;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.poison.Votes;
 import meridian.replica.snapshot.SavedState;
 import meridian.replica.snapshot.SnapshotStore;
+import meridian.stream.block.Timelines;
+import meridian.stream.net.Source;
 import meridian.stream.net.StreamReader;
 
 /** A running cluster's history, read from its relays and snapshotters. Nothing here publishes anything. */
@@ -74,6 +76,18 @@ public final class Past implements AutoCloseable {
 
     public long head() {
         return highestAtRelays(NodeStatus::sequence);
+    }
+
+    public Timelines timelines() {
+        Source relay = new Source(Clock.SYSTEM, network, relays().get(0));
+        for (long startNanos = System.nanoTime(); relay.timelines().isEmpty(); network.poll(POLL_NANOS)) {
+            if (System.nanoTime() - startNanos > PATIENCE_NANOS) {
+                throw new OperatorException("the relay at " + relays().get(0) + " does not answer");
+            }
+            relay.follow(Feed.STATUS, 1, System.nanoTime());
+        }
+        relay.close();
+        return relay.timelines();
     }
 
     /** The oldest record that every trusted relay has. */
@@ -149,8 +163,7 @@ public final class Past implements AutoCloseable {
     }
 
     /** A holder checks its files only at its start. The stream may begin just after a snapshot, and then the next block tells. */
-    private boolean isOfThisHistory(Stamp stamp) {
-        long last = stamp.sequence();
+    public boolean isOfThisHistory(long last, long digest) {
         List<Long> digests = new ArrayList<>();
         for (long from = last; from <= last + 1 && digests.isEmpty(); from++) {
             try (StreamReader reader = new StreamReader(
@@ -162,7 +175,7 @@ public final class Past implements AutoCloseable {
                 readThrough(from, reader, () -> true);
             }
         }
-        return !digests.isEmpty() && digests.get(0) == stamp.digest();
+        return !digests.isEmpty() && digests.get(0) == digest;
     }
 
     /** The exchange as it was after a record. The handler gets the output of later records only. */
@@ -177,7 +190,8 @@ public final class Past implements AutoCloseable {
                 .filter(snapshot -> snapshot.sequence() <= sequence)
                 .sorted(Comparator.comparingLong(Snapshot::sequence).reversed())
                 .flatMap(snapshot -> load(snapshot, outputs).stream())
-                .filter(state -> isOfThisHistory(state.stamp()))
+                .filter(state ->
+                        isOfThisHistory(state.stamp().sequence(), state.stamp().digest()))
                 .map(SavedState::core)
                 .findFirst()
                 .orElseGet(() -> new Core(outputs));

@@ -19,6 +19,9 @@ public record StopSafety(List<NodeStatus> statuses) {
     /** Why the others could not carry on, even if the node were drained. */
     public Optional<String> whyNeeded(NodeConfig node) {
         Predicate<NodeStatus> lost = lostWith(node);
+        StopSafety site = new StopSafety(statuses.stream()
+                .filter(status -> status.node().sharesASiteWith(node))
+                .toList());
         return whyQuorumBreaks("sequencers", sequencers(), voters(), lost)
                 .or(() -> whyMembersAreUnsure().filter(why -> node.has(NodeRole.SEQUENCER)))
                 .or(() -> whyQuorumBreaks(
@@ -31,9 +34,9 @@ public record StopSafety(List<NodeStatus> statuses) {
                                 .noneMatch(status ->
                                         status.json().path(QuorumChange.FACT).asBoolean()),
                         "the members or the witnesses are being changed"))
-                .or(() -> whyARoleEnds(lost))
-                .or(() -> whyNoSnapshotIsLeft(lost))
-                .or(() -> whySessionsHaveNoPlace(lost))
+                .or(() -> site.whyARoleEnds(lost))
+                .or(() -> site.whyNoSnapshotIsLeft(lost))
+                .or(() -> site.whySessionsHaveNoPlace(lost))
                 // A roll is run from the release that it installs.
                 .or(() -> whyNoReplicaCouldRun(Core.newestRules()).filter(why -> node.isReplica()))
                 .or(() -> whyNoNodeCouldRun(KnownVersions.ALL.newest()))

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
@@ -94,6 +95,7 @@ public final class ClusterFile {
             throw top.refusal(
                     "node", "has gateway replicas but no front end with the role orders, so nobody could trade");
         }
+        SiteRules.check(top, nodes);
         return List.copyOf(nodes);
     }
 
@@ -109,8 +111,8 @@ public final class ClusterFile {
     }
 
     private static NodeConfig readNode(TomlTable table, Path base) {
-        table.allowOnly(
-                List.of("id", "name", "roles", "host", "admin_host", "client_host", "port", "directory", "zone"));
+        table.allowOnly(List.of(
+                "id", "name", "roles", "host", "admin_host", "client_host", "port", "directory", "zone", "site"));
         String name = table.text("name", "gateway-1");
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
             throw table.refusal("name", "cannot be \"" + name + "\"; use letters, digits, '-', '_' and '.'");
@@ -133,7 +135,8 @@ public final class ClusterFile {
                 (int) table.number("port", 1, MAX_FIRST_PORT),
                 base.resolve(table.path("directory", "/var/lib/meridian/" + name))
                         .normalize(),
-                table.has("zone") ? table.text("zone", "a").strip() : "");
+                table.has("zone") ? table.text("zone", "a").strip() : "",
+                table.has("site") ? table.text("site", "london").strip() : "");
     }
 
     private static Set<NodeRole> readRoles(TomlTable table) {
@@ -179,14 +182,20 @@ public final class ClusterFile {
                     "overlaps the ports of " + earlier.name() + "; keep them "
                             + (node.port() < earlier.port() ? node : earlier).portCount() + " apart");
         }
-        if (node.zone().isEmpty() != earlier.zone().isEmpty()) {
-            throw table.refusal("zone", "must be given for every node or for none; compare " + earlier.name());
-        }
-        if (sameHost && !node.zone().equals(earlier.zone())) {
-            throw table.refusal("zone", "differs from that of " + earlier.name() + ", which is on the same machine");
-        }
+        refuseOtherPlace(table, "zone", NodeConfig::zone, node, earlier);
+        refuseOtherPlace(table, "site", NodeConfig::site, node, earlier);
         if (sameHost && node.directory().equals(earlier.directory())) {
             throw table.refusal("directory", "is also that of " + earlier.name() + "; give each node its own");
+        }
+    }
+
+    private static void refuseOtherPlace(
+            TomlTable table, String key, Function<NodeConfig, String> place, NodeConfig node, NodeConfig earlier) {
+        if (place.apply(node).isEmpty() != place.apply(earlier).isEmpty()) {
+            throw table.refusal(key, "must be given for every node or for none; compare " + earlier.name());
+        }
+        if (node.host().equals(earlier.host()) && !place.apply(node).equals(place.apply(earlier))) {
+            throw table.refusal(key, "differs from that of " + earlier.name() + ", which is on the same machine");
         }
     }
 
@@ -220,6 +229,9 @@ public final class ClusterFile {
             }
             if (!node.zone().isEmpty()) {
                 toml.append("\nzone = " + quote(node.zone()));
+            }
+            if (!node.site().isEmpty()) {
+                toml.append("\nsite = " + quote(node.site()));
             }
             toml.append("\nport = " + node.port() + "\ndirectory = " + quote(node.directory(), base) + "\n");
         }

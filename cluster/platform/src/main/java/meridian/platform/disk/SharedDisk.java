@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import meridian.platform.Miniature;
 
 /** How to use a disk on which a sequencer's fsync is waiting. {@code journal/021} has the measurements. */
@@ -84,6 +85,21 @@ public final class SharedDisk {
     public static void forceDirectory(Path directory) throws IOException {
         try (FileChannel names = FileChannel.open(directory, StandardOpenOption.READ)) {
             names.force(true);
+        }
+    }
+
+    /** Blocks until the file, or the directory with all that it holds, is durable. A file system's own directory is left alone. */
+    public static void forceTree(Path path) throws IOException {
+        if (Files.isDirectory(path)) {
+            try (Stream<Path> entries = Files.list(path)) {
+                for (Path within :
+                        entries.filter(entry -> !entry.endsWith("lost+found")).toList()) {
+                    forceTree(within);
+                }
+            }
+        }
+        try (FileChannel file = FileChannel.open(path)) {
+            file.force(true);
         }
     }
 

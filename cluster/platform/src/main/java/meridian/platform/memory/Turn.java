@@ -18,7 +18,7 @@ record Turn(LongSupplier epochNanos, int place, int places) {
     private static final int MOST_PLACES = 8;
 
     static Turn of(Node node) {
-        List<Integer> twins = node.cluster().nodes(node.config().role()).stream()
+        List<Integer> twins = node.site().nodes(node.config().role()).stream()
                 .map(NodeConfig::id)
                 .toList();
         int places = Math.max(1, Math.min(twins.size(), MOST_PLACES));

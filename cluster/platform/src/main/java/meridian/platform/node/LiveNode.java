@@ -63,6 +63,8 @@ public final class LiveNode implements Node, AutoCloseable {
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<String> haltReason = new CompletableFuture<>();
     private final NodeIdentity identity;
+    private final LeadingSite leadingSite;
+    private final ClusterConfig site;
     private volatile boolean isolated;
     private volatile boolean started;
     private volatile boolean stopping;
@@ -95,6 +97,7 @@ public final class LiveNode implements Node, AutoCloseable {
         }
         this.cluster = cluster;
         this.config = config;
+        this.site = cluster.site(config.site());
         this.ownsProcess = ownsProcess;
         this.forwarding = new Forwarding(cluster);
         admin = new AdminRegistry(config, clock(), faultInjection);
@@ -116,6 +119,7 @@ public final class LiveNode implements Node, AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
         diskRoom = new DiskRoom(config.directory(), admin);
         identity = new NodeIdentity(this);
+        leadingSite = new LeadingSite(this);
         describeItself();
         // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
         adminServer = new AdminServer(cluster, config, admin, keys, forwarding::isInCluster);
@@ -194,6 +198,21 @@ public final class LiveNode implements Node, AutoCloseable {
     @Override
     public ClusterConfig cluster() {
         return cluster;
+    }
+
+    @Override
+    public ClusterConfig site() {
+        return site;
+    }
+
+    @Override
+    public boolean standsBy() {
+        return leadingSite.standsBy();
+    }
+
+    @Override
+    public void onLeaderHeard(NodeConfig leader, long term) {
+        leadingSite.onLeaderHeard(leader, term);
     }
 
     @Override

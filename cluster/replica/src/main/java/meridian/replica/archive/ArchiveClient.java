@@ -39,7 +39,7 @@ public final class ArchiveClient implements AutoCloseable {
 
     public ArchiveClient(Node node, Network network) {
         clock = node.clock();
-        snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+        snapshotters = node.site().nodes(NodeRole.SNAPSHOTTER).stream()
                 .map(config -> new Snapshotter(node, network, config))
                 .toArray(Snapshotter[]::new);
         preferred = node.config().id();

@@ -60,7 +60,7 @@ public final class ArchiveRefill {
         this.room = room;
         this.peers = peers;
         this.replicaThread = replicaThread;
-        others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+        others = node.site().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(other -> other.id() != node.config().id())
                 .toList();
         nextSweepNanos = node.clock().nanoTime();

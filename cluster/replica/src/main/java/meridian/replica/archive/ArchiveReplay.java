@@ -51,7 +51,7 @@ public final class ArchiveReplay {
         this.refill = refill;
         this.peers = peers;
         this.earliestStart = earliestStart;
-        others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+        others = node.site().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(other -> other.id() != node.config().id())
                 .toList();
         turn = (int)

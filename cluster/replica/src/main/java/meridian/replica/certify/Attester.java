@@ -1,12 +1,10 @@
 package meridian.replica.certify;
 
 import java.util.concurrent.TimeUnit;
-import meridian.platform.Miniature;
+import meridian.stream.StreamTail;
 
 /** A replica's voice: tells one audience its chain value. */
 public final class Attester {
-    /** Every witness attests each multiple of this, so that even under load their words can be compared. */
-    private static final int CHECKPOINT = Miniature.size(4096, 16);
 
     private static final long OUTSIDER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** Longer than the leader's ticks are apart, so it repeats itself only when the stream has stopped. */
@@ -37,7 +35,7 @@ public final class Attester {
      */
     public void poll(long nowNanos, boolean witness) {
         long newest = chains.newest();
-        long checkpoint = newest - newest % CHECKPOINT;
+        long checkpoint = newest - newest % StreamTail.ATTESTED_BY_ALL;
         if (witness && checkpoint > attested && checkpoint < newest) {
             attest(checkpoint);
         }

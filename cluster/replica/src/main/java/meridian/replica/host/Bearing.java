@@ -11,7 +11,7 @@ public record Bearing(long offsetNanos, long roundTripNanos) {
     public static final Bearing NONE = new Bearing(0, TimeUnit.DAYS.toNanos(1));
 
     /** Of one who has got to this venue time. That can step forward, so the lag is not believed to shrink between announcements. */
-    long lagNanos(long nowNanos, long venueNanos) {
+    public long lagNanos(long nowNanos, long venueNanos) {
         return this == NONE ? roundTripNanos : Math.max(roundTripNanos, nowNanos + offsetNanos - venueNanos);
     }
 }

@@ -33,11 +33,11 @@ final class HistoryRelease {
      * @param startIsMirrored whether the stream is to start only at a snapshot that a stand-in holds too
      */
     CompletableFuture<Void> sparingReserves(long base, long oldestRecord, boolean startIsMirrored) {
-        if (base <= released) {
+        if (base <= released || node.standsBy()) {
             return CompletableFuture.completedFuture(null);
         }
         return sources.surveyEveryReplica().thenAccept(survey -> {
-            long oldestReserve = node.cluster().replicas().stream()
+            long oldestReserve = node.site().replicas().stream()
                     .filter(replica -> !survey.silent().contains(replica))
                     .mapToLong(survey::newestAt)
                     .filter(reserve -> reserve + 1 >= oldestRecord)
@@ -52,7 +52,7 @@ final class HistoryRelease {
 
     /** The newest snapshot up to this one that a stand-in holds. Nobody waits for stand-ins that are all silent. */
     private long mirroredBy(long latest, Survey survey) {
-        List<NodeConfig> standIns = SnapshotSources.standIns(node.cluster());
+        List<NodeConfig> standIns = SnapshotSources.standIns(node.site());
         return survey.silent().containsAll(standIns)
                 ? latest
                 : survey.copies().stream()

@@ -90,8 +90,8 @@ public final class SnapshotKeeper {
         this.store = store;
         this.sources = sources;
         release = new HistoryRelease(node, sources, ingress);
-        snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
-        rescue = new Rescue(node.cluster(), node.config());
+        snapshotters = node.site().nodes(NodeRole.SNAPSHOTTER);
+        rescue = new Rescue(node.site(), node.config());
         check = new SnapshotCheck(node.admin(), store, MAX_SNAPSHOTS);
         lastState = new LastState(node.admin(), store, sources);
         nextRoundNanos = node.clock().nanoTime();
@@ -163,7 +163,7 @@ public final class SnapshotKeeper {
 
     /** Every node's stream has the same bytes, so that of this machine's foremost relay stands for all. */
     private StreamSize measureStream() {
-        return node.cluster().nodes(NodeRole.RELAY).stream()
+        return node.site().nodes(NodeRole.RELAY).stream()
                 .filter(relay -> relay.host().equals(node.config().host()))
                 .map(relay -> StreamSize.of(relay.directory()))
                 .max(Comparator.comparingLong(StreamSize::newestSegment))

@@ -47,7 +47,7 @@ public final class SnapshotLoader {
                         : firstUsable(copies, outputs, oldestRecord, latestStart))
                 .thenCompose(found -> found.isPresent() || oldestRecord <= 1
                         ? CompletableFuture.completedFuture(found)
-                        : sources.surveyEveryReplica()
+                        : sources.surveyForAStart(oldestRecord)
                                 .thenCompose(all -> firstUsable(all.copies(), outputs, oldestRecord, latestStart)))
                 .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> SavedState.empty(outputs))));
     }
@@ -113,7 +113,7 @@ public final class SnapshotLoader {
     }
 
     private CompletableFuture<Optional<SavedState>> earliest(OutputHandler outputs, long oldestRecord) {
-        return sources.surveyEveryReplica()
+        return sources.surveyForAStart(oldestRecord)
                 .thenCompose(all -> firstGood(
                         all.copies().stream()
                                 .filter(copy -> copy.sequence() + 1 >= oldestRecord)

@@ -38,7 +38,7 @@ public final class SnapshotSources {
         this.store = store;
         this.peers = peers;
         this.replicaThread = replicaThread;
-        standIns = standIns(node.cluster());
+        standIns = standIns(node.site());
     }
 
     /**
@@ -65,12 +65,12 @@ public final class SnapshotSources {
 
     /** Asks those that hold snapshots while all is well. */
     CompletableFuture<Survey> survey() {
-        return survey(peer -> peer.has(NodeRole.SNAPSHOTTER) || standIns.contains(peer));
+        return survey(node.site(), peer -> peer.has(NodeRole.SNAPSHOTTER) || standIns.contains(peer));
     }
 
     /** While every snapshotter is away, it is the witnesses that save. */
     CompletableFuture<Survey> surveyForTheNewest() {
-        List<NodeConfig> snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
+        List<NodeConfig> snapshotters = node.site().nodes(NodeRole.SNAPSHOTTER);
         return survey().thenCompose(
                         usual -> !snapshotters.isEmpty() && usual.silent().containsAll(snapshotters)
                                 ? surveyEveryReplica()
@@ -78,7 +78,16 @@ public final class SnapshotSources {
     }
 
     CompletableFuture<Survey> surveyEveryReplica() {
-        return survey(NodeConfig::isReplica);
+        return survey(node.site(), NodeConfig::isReplica);
+    }
+
+    /** The other site is asked only if this one has nothing to start from, as when it is new. */
+    CompletableFuture<Survey> surveyForAStart(long oldestRecord) {
+        return surveyEveryReplica()
+                .thenCompose(here ->
+                        here.offersStart(oldestRecord) || !node.cluster().hasStandby()
+                                ? CompletableFuture.completedFuture(here)
+                                : survey(node.cluster(), NodeConfig::isReplica));
     }
 
     /** For any thread. */
@@ -88,9 +97,9 @@ public final class SnapshotSources {
     }
 
     /** The copies come newest first, and among equals this node's own first, then this machine's. */
-    private CompletableFuture<Survey> survey(Predicate<NodeConfig> asked) {
+    private CompletableFuture<Survey> survey(ClusterConfig among, Predicate<NodeConfig> asked) {
         CompletableFuture<Survey> survey = heldBy(node.config(), inBackground(store::list));
-        for (NodeConfig peer : node.cluster().nodes()) {
+        for (NodeConfig peer : among.nodes()) {
             if (asked.test(peer) && peer.id() != node.config().id()) {
                 survey = survey.thenCombine(heldBy(peer, peers.snapshots(peer)), Survey::and);
             }
@@ -123,7 +132,7 @@ public final class SnapshotSources {
 
     /** How far the furthest archive of another snapshotter that answers goes; 0 if none has any. */
     CompletableFuture<Long> archivedByOthers() {
-        return node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+        return node.site().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(peer -> peer.id() != node.config().id())
                 .map(peer -> peers.newestChunk(peer, OutputKind.PRIVATE, 0, Long.MAX_VALUE)
                         .thenApply(
@@ -137,7 +146,7 @@ public final class SnapshotSources {
      * another machine counts.
      */
     CompletableFuture<Long> inASecondArchive() {
-        List<NodeConfig> others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+        List<NodeConfig> others = node.site().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(peer -> peer.id() != node.config().id())
                 .toList();
         List<NodeConfig> elsewhere = others.stream()

@@ -14,6 +14,7 @@ import meridian.replica.peer.PeerClient;
  * Keeps snapshotters that also serve a role from stopping together. Such a one saves only at the markers that it asked for, and
  * the others copy its file. It asks for one only when none of them is still busy with the last. The core accepts one successor
  * to each marker, so two that ask at once cannot both be granted. A snapshotter with no other role saves at every marker.
+ * So does one that stands by, which spares the link between the sites.
  */
 public final class SnapshotTurns {
     /** Whoever saved last lets another go first, so that one bad disk cannot have every turn. */
@@ -42,7 +43,7 @@ public final class SnapshotTurns {
         this.node = node;
         this.peers = peers;
         takesTurns = serves(node.config());
-        snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
+        snapshotters = node.site().nodes(NodeRole.SNAPSHOTTER);
         others = snapshotters.stream()
                 .filter(other -> takesTurns
                         && serves(other)
@@ -53,7 +54,7 @@ public final class SnapshotTurns {
 
     /** For any thread. */
     public boolean savesMarkerOf(int proposerId) {
-        return !takesTurns || proposerId == node.config().id();
+        return !takesTurns || node.standsBy() || proposerId == node.config().id();
     }
 
     /** An operator may ask through any replica. If no snapshotter stops for that marker, one has to ask for its own. */

@@ -385,7 +385,7 @@ public final class Applier implements Duty, Standing {
         return file;
     }
 
-    CheckpointExchange exchange() {
+    public CheckpointExchange exchange() {
         return exchange;
     }
 

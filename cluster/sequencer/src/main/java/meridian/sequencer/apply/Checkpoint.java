@@ -14,7 +14,7 @@ public record Checkpoint(Position position, Membership membership, NumberingStat
     static final Checkpoint NONE = new Checkpoint(Position.NONE, Membership.UNKNOWN, NumberingState.EMPTY);
 
     /** @param version the final cluster version, which decides the layout */
-    byte[] encode(int version) {
+    public byte[] encode(int version) {
         ByteBuffer out = ByteBuffer.allocate(
                 2 * Integer.BYTES + 2 * Long.BYTES + membership.encodedBytes() + state.encodedBytes());
         out.putInt(0).putInt(version);
@@ -24,7 +24,7 @@ public record Checkpoint(Position position, Membership membership, NumberingStat
         return out.putInt(0, checksum(out.array())).array();
     }
 
-    static Checkpoint decode(byte[] bytes) throws IOException {
+    public static Checkpoint decode(byte[] bytes) throws IOException {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         if (bytes.length < 2 * Integer.BYTES || in.getInt() != checksum(bytes)) {
             throw new IOException("the checkpoint's checksum is wrong");

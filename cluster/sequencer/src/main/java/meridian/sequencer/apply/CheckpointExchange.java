@@ -86,9 +86,14 @@ public final class CheckpointExchange {
 
     /** Blocks. Empty if that peer has none. */
     Optional<Checkpoint> newestOf(int peerId) throws IOException {
+        return newestOf(peerId, Position.NONE.index());
+    }
+
+    /** Blocks. Empty if that peer has none at or after the index, in which case it makes one. */
+    public Optional<Checkpoint> newestOf(int peerId, long oldestIndex) throws IOException {
         try {
-            byte[] bytes = fetchRest(peerId, Position.NONE.index(), new ByteArrayOutputStream())
-                    .join();
+            byte[] bytes =
+                    fetchRest(peerId, oldestIndex, new ByteArrayOutputStream()).join();
 
             return bytes.length == 0 ? Optional.empty() : Optional.of(Checkpoint.decode(bytes));
         } catch (CompletionException e) {

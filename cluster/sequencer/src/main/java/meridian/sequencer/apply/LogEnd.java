@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.raft.Committed;
@@ -27,6 +28,12 @@ public record LogEnd(Position position, Membership membership, NumberingState st
 
     /** Numbers the log without writing anything. Blocks. Empty if the log changes meanwhile, or it is no longer wanted. */
     static Optional<LogEnd> of(RatisServer log, Position last, Checkpoint checkpoint, BooleanSupplier wanted) {
+        return of(log, last, checkpoint, wanted, block -> {});
+    }
+
+    /** The same, showing each block that follows the checkpoint. */
+    public static Optional<LogEnd> of(
+            RatisServer log, Position last, Checkpoint checkpoint, BooleanSupplier wanted, Consumer<Block> blocks) {
         Numbering numbering = new Numbering(checkpoint.state());
         NavigableMap<Long, Long> digests = new TreeMap<>();
         for (long index = checkpoint.position().index() + 1; index <= last.index(); index++) {
@@ -39,6 +46,7 @@ public record LogEnd(Position position, Membership membership, NumberingState st
                     ? null
                     : numbering.apply(new UnsafeBuffer(input, input.position(), input.remaining()));
             if (block != null) {
+                blocks.accept(block);
                 digests.put(block.lastSequence(), block.digest());
             }
             if (digests.size() > DIGESTS_KEPT) {

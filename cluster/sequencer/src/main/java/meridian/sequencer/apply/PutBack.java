@@ -60,13 +60,19 @@ public final class PutBack {
                     .orElse(members);
         }
         for (NumberingState start : starts) {
-            Optional<NumberingState> state = new PutBack(start).follow(node, relay, choice.lastSequence());
+            Optional<NumberingState> state = stateAt(node, choice, start);
             if (state.isPresent()) {
                 return new Checkpoint(new Position(Math.max(1, best.term()), best.index() + 2), members, state.get());
             }
         }
         throw new IOException(relay.name() + " does not hold the records that follow "
                 + starts.get(starts.size() - 1).sequence() + ", where the checkpoint is, or holds another history");
+    }
+
+    /** Empty unless the relay's records follow on from the start. */
+    public static Optional<NumberingState> stateAt(Node node, RelayChoice end, NumberingState start)
+            throws IOException {
+        return new PutBack(start).follow(node, end.relay(), end.lastSequence());
     }
 
     private Optional<NumberingState> follow(Node node, NodeConfig relay, long lastSequence) throws IOException {

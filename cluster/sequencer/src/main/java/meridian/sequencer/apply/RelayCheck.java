@@ -58,7 +58,7 @@ public final class RelayCheck {
         this.node = node;
         this.network = network;
         this.applier = applier;
-        relays = node.cluster().nodes(NodeRole.RELAY);
+        relays = node.site().nodes(NodeRole.RELAY);
     }
 
     /** Empty until every relay has answered or had its time, and again whenever the log's end moves. */

@@ -35,7 +35,7 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
             Node node, Set<NodeConfig> ahead, Set<NodeConfig> lost, Timelines known, Map<String, HistoryEnd> sequencers)
             throws IOException {
         Map<NodeConfig, Source> answers = ask(node);
-        for (NodeConfig relay : node.cluster().nodes(NodeRole.RELAY)) {
+        for (NodeConfig relay : node.site().nodes(NodeRole.RELAY)) {
             if (answers.containsKey(relay) && lost.contains(relay)) {
                 throw new IOException(
                         relay.name() + " answers, so it is not lost. If its history is a wrong one, stop it");
@@ -52,6 +52,23 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
                 .filter(ahead::contains)
                 .max(Comparator.comparingLong(relay -> answers.get(relay).lastSequence()))
                 .orElseThrow(() -> new IOException("no relay that answers holds records that this sequencer lacks"));
+        requireNoFork(chosen, ends);
+        return new RelayChoice(chosen, answers.get(chosen).lastSequence());
+    }
+
+    /** Blocks. Of this site's relays that answer, the one that has the most. */
+    public static RelayChoice furthest(Node node) throws IOException {
+        Map<NodeConfig, Source> answers = ask(node);
+        NodeConfig chosen = answers.keySet().stream()
+                .max(Comparator.comparingLong(relay -> answers.get(relay).lastSequence()))
+                .orElseThrow(() -> new IOException("no relay of its site answers"));
+        Map<String, HistoryEnd> ends = new LinkedHashMap<>();
+        answers.forEach((relay, answer) -> ends.put(relay.name(), answer.end()));
+        requireNoFork(chosen, ends);
+        return new RelayChoice(chosen, answers.get(chosen).lastSequence());
+    }
+
+    private static void requireNoFork(NodeConfig chosen, Map<String, HistoryEnd> ends) throws IOException {
         HistoryEnd end = ends.get(chosen.name());
         for (Map.Entry<String, HistoryEnd> other : ends.entrySet()) {
             if (end.forksFrom(other.getValue())) {
@@ -60,7 +77,6 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
                         + ". Find out which is wrong, as the runbook for a lost quorum says");
             }
         }
-        return new RelayChoice(chosen, answers.get(chosen).lastSequence());
     }
 
     /** The sources are closed, and keep what they last heard. */
@@ -68,7 +84,7 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
         Map<NodeConfig, Source> answers = new TreeMap<>(Comparator.comparingInt(NodeConfig::id));
         try (Network network = node.newNetwork()) {
             Map<NodeConfig, Source> awaited = new LinkedHashMap<>();
-            node.cluster()
+            node.site()
                     .nodes(NodeRole.RELAY)
                     .forEach(relay -> awaited.put(relay, new Source(node.clock(), network, relay.peerAddress())));
             long endNanos = node.clock().nanoTime() + PATIENCE_NANOS;

@@ -94,11 +94,13 @@ final class StreamRefill implements AutoCloseable {
 
     /**
      * Days of history would keep an empty member from voting for hours. So it first fetches only as much as replicas need after
-     * their snapshots, and the rest once it serves.
+     * their snapshots, and the rest once it serves. So does one that is being promoted, whose stream may have ended days ago.
      */
     private long oldestUrgent() {
         long interval = Math.min(target.sequence(), node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES));
-        return log.oldestSequence() > log.lastSequence() ? target.sequence() - URGENT_SNAPSHOT_INTERVALS * interval : 1;
+        boolean hurries =
+                log.oldestSequence() > log.lastSequence() || target.timelines().beginsAfter(target.sequence());
+        return hurries ? target.sequence() - URGENT_SNAPSHOT_INTERVALS * interval : 1;
     }
 
     private StreamLog newest() {

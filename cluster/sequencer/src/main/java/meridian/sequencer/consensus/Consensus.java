@@ -1,6 +1,7 @@
 package meridian.sequencer.consensus;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -36,6 +37,8 @@ import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.sequencer.standby.Standby;
+import meridian.sequencer.standby.Supersession;
 import meridian.stream.block.HistoryEnd;
 
 /** The duty that takes input, replicates it, and keeps an eye on the other members. */
@@ -69,6 +72,9 @@ public final class Consensus implements Duty {
     private final Timekeeper time;
     private final RelayCheck relays;
     private final Intake intake;
+    private final Standby standby;
+    private final Supersession supersession;
+    private final boolean hasStandby;
     private final Backlog backlog = new Backlog();
 
     private RatisServer surveyedServer;
@@ -105,9 +111,16 @@ public final class Consensus implements Duty {
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
         time = new Timekeeper(node);
-        continuity = new Continuity(node.cluster().id(), node.config().directory(), node.background());
+        continuity = new Continuity(
+                node.cluster().id(),
+                node.site().firstWitnesses().stream().map(NodeConfig::id).toList(),
+                node.config().directory(),
+                node.background());
         leadership = new Leadership(node, peers, raft, guard, survey, links, continuity, time.venueClock());
         relays = new RelayCheck(node, network, applier);
+        standby = new Standby(node, raft, guard, applier);
+        supersession = new Supersession(node, raft, applier);
+        hasStandby = node.cluster().hasStandby();
         intake = new Intake(
                 leadership,
                 time.venueClock(),
@@ -192,10 +205,20 @@ public final class Consensus implements Duty {
             if (own.is(Flag.LEADS)) {
                 reviewLeadership(ratis, nowNanos);
             }
+            if (hasStandby) {
+                reviewSites(own, nowNanos);
+            }
             quiet = isQuiet(own);
             surveyedIndex = own.last().index();
         }
         survey.ask(auditedIndex, nowNanos);
+    }
+
+    private void reviewSites(Report own, long nowNanos) {
+        peers.forks().successor().ifPresent(supersession::onSuccessor);
+        List<Report> heard = new ArrayList<>(survey.reportsSince(nowNanos - FRESH_NANOS));
+        heard.add(own);
+        standby.review(heard, nowNanos);
     }
 
     private boolean isQuiet(Report own) {
@@ -286,6 +309,10 @@ public final class Consensus implements Duty {
     }
 
     // The rest is for the admin port's threads.
+
+    public Standby standby() {
+        return standby;
+    }
 
     public Leadership leadership() {
         return leadership;

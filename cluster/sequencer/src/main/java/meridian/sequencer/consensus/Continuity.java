@@ -26,6 +26,7 @@ import meridian.sequencer.rejoin.Report.Flag;
  */
 final class Continuity {
     private final long clusterId;
+    private final List<Integer> witnesses;
     private final Path founderMark;
     private final Path overriddenMark;
     private final OriginalMark originalMark;
@@ -40,7 +41,9 @@ final class Continuity {
     private volatile TimelineStart start;
     private volatile long decidedTerm = ReplicatedLog.NOT_LEADING;
 
-    Continuity(long clusterId, Path directory, Executor background) {
+    /** @param witnesses those that this member's site would begin with */
+    Continuity(long clusterId, List<Integer> witnesses, Path directory, Executor background) {
+        this.witnesses = witnesses;
         this.clusterId = clusterId;
         this.background = background;
         founderMark = directory.resolve(ClusterId.FOUNDER_FILE);
@@ -118,7 +121,7 @@ final class Continuity {
             TimelineCause cause = givenUp
                     ? TimelineCause.RecordsGivenUp
                     : restored ? TimelineCause.Restored : TimelineCause.ColdStart;
-            start = goesOn ? null : new TimelineStart(random.nextLong(1, Long.MAX_VALUE), clusterId, cause);
+            start = goesOn ? null : new TimelineStart(random.nextLong(1, Long.MAX_VALUE), clusterId, cause, witnesses);
             decidedTerm = own.term();
         }
     }

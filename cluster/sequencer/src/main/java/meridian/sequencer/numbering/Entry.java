@@ -36,10 +36,11 @@ public final class Entry {
     }
 
     public static byte[] beginning(int version, TimelineStart start, long timeNanos, long leadNanos) {
-        UnsafeBuffer entry = new UnsafeBuffer(new byte[HEADER_BYTES + TimelineStart.BYTES]);
+        TimelineStart body = start.in(version);
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[HEADER_BYTES + body.bytes()]);
         putHeader(entry, version, false, timeNanos, leadNanos);
         entry.putByte(TICK, BEGINS_TIMELINE);
-        start.encode(entry, HEADER_BYTES);
+        body.encode(entry, HEADER_BYTES);
         seal(entry, entry.capacity());
         return entry.byteArray();
     }

@@ -83,7 +83,9 @@ public final class Numbering {
         return finished;
     }
 
-    private void beginTimeline(int version, TimelineStart start) {
+    private void beginTimeline(int version, TimelineStart proposed) {
+        TimelineStart start = proposed.after(timelines, sequence);
+        timelines = timelines.upTo(sequence);
         DirectBuffer message = start.message(version, timelines.currentId(), sequence);
         block.inTimeline(start.timelineId()).add(RecordKind.SERVICE, THE_SEQUENCERS, message, 0, message.capacity());
     }

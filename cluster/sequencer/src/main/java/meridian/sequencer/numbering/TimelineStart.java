@@ -1,5 +1,7 @@
 package meridian.sequencer.numbering;
 
+import java.util.ArrayList;
+import java.util.List;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.TimelineCause;
@@ -15,21 +17,53 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * @param timelineId random and positive
  * @param cause as far as the leader knows. A cold start with no timeline before it is a founding or a migration
+ * @param witnesses those of the leader's site, in case it has been promoted
  */
-public record TimelineStart(long timelineId, long clusterId, TimelineCause cause) {
-    static final int BYTES = 2 * Long.BYTES + 1;
+public record TimelineStart(long timelineId, long clusterId, TimelineCause cause, List<Integer> witnesses) {
+    private static final int WITNESSES = 2 * Long.BYTES + 1;
+
+    /** The first cluster version in which a standby site can be promoted. */
+    public static final int PROMOTION_VERSION = TimelineStartedEncoder.witnessesSinceVersion();
+
+    public TimelineStart(long timelineId, long clusterId, TimelineCause cause) {
+        this(timelineId, clusterId, cause, List.of());
+    }
+
+    /** Without what that version's entries cannot hold. */
+    TimelineStart in(int version) {
+        return version < PROMOTION_VERSION ? new TimelineStart(timelineId, clusterId, cause) : this;
+    }
+
+    /** A promotion has named its timeline in the checkpoint, and whichever leader comes first begins that one. No other names witnesses. */
+    TimelineStart after(Timelines known, long lastSequence) {
+        return known.beginsAfter(lastSequence)
+                ? new TimelineStart(known.currentId(), clusterId, TimelineCause.Promoted, witnesses)
+                : new TimelineStart(timelineId, clusterId, cause);
+    }
+
+    int bytes() {
+        return WITNESSES + witnesses.size() * Short.BYTES;
+    }
 
     void encode(MutableDirectBuffer out, int offset) {
         out.putLong(offset, timelineId);
         out.putLong(offset + Long.BYTES, clusterId);
         out.putByte(offset + 2 * Long.BYTES, (byte) cause.value());
+        for (int i = 0; i < witnesses.size(); i++) {
+            out.putShort(offset + WITNESSES + i * Short.BYTES, witnesses.get(i).shortValue());
+        }
     }
 
     static TimelineStart decode(DirectBuffer in, int offset) {
+        List<Integer> witnesses = new ArrayList<>();
+        for (int at = offset + WITNESSES; at < in.capacity(); at += Short.BYTES) {
+            witnesses.add((int) in.getShort(at));
+        }
         return new TimelineStart(
                 in.getLong(offset),
                 in.getLong(offset + Long.BYTES),
-                TimelineCause.get(in.getByte(offset + 2 * Long.BYTES)));
+                TimelineCause.get(in.getByte(offset + 2 * Long.BYTES)),
+                witnesses);
     }
 
     /** The payload of the timeline's first record, in the entry's cluster version, given where its parent ends. */
@@ -41,6 +75,9 @@ public record TimelineStart(long timelineId, long clusterId, TimelineCause cause
                 .parentId(parentId)
                 .cause(cause(parentId, parentLastSequence))
                 .clusterId(clusterId);
+        for (int i = 0; i < witnesses.size(); i++) {
+            started.witnesses(i, witnesses.get(i).shortValue());
+        }
         return new UnsafeBuffer(message, 0, KnownVersions.ALL.cutTo(version, started));
     }
 

@@ -3,6 +3,9 @@ package meridian.sequencer.peer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
 
 /**
  * What a sequencer can tell of disks whose histories have parted, its own included. Raft compares only terms and indices, which two
@@ -14,10 +17,13 @@ public final class Forks {
 
     private final Roll roll;
     private final List<Peer> peers;
+    private final List<Peer> otherSite;
     private volatile List<Integer> voters = List.of();
     private volatile boolean mayBeOutnumbered = true;
 
-    Forks(Roll roll, List<Peer> peers) {
+    /** @param peers those of this member's own site */
+    Forks(Roll roll, List<Peer> peers, List<Peer> otherSite) {
+        this.otherSite = otherSite;
         this.roll = roll;
         this.peers = peers;
     }
@@ -25,8 +31,33 @@ public final class Forks {
     /** @param ownVoters by this member's own log */
     public void review(List<Integer> ownVoters) {
         voters = ownVoters;
-        mayBeOutnumbered =
-                !awaited().isEmpty() || 2 * ids(Peer::hasAnotherHistory).size() > peers.size() + 1;
+        mayBeOutnumbered = successor().isPresent()
+                || !awaited().isEmpty()
+                || 2 * ids(Peer::hasAnotherHistory).size() > peers.size() + 1;
+    }
+
+    /**
+     * The timelines of a site that has been promoted in place of this member's history. A peer of its own site may merely have been told of
+     * their promotion first.
+     */
+    public Optional<Timelines> successor() {
+        Timelines own = roll.history().timelines();
+        return Stream.concat(otherSite.stream(), peers.stream().filter(Peer::hasAnotherHistory))
+                .map(Peer::history)
+                .filter(theirs ->
+                        !own.isEmpty() && theirs.timelines().promotions() > own.promotions() && isDecided(theirs))
+                .map(HistoryEnd::timelines)
+                .findFirst();
+    }
+
+    /** A promotion that was interrupted may have reached only a minority, and the old site may rightly have gone on. */
+    private boolean isDecided(HistoryEnd promoted) {
+        return !promoted.timelines().beginsAfter(promoted.sequence() - 1)
+                || 2
+                                * otherSite.stream()
+                                        .filter(peer -> peer.history().timelineId() == promoted.timelineId())
+                                        .count()
+                        > otherSite.size();
     }
 
     /** Whether the venue's history may be with sequencers that this one's voters can do without. */

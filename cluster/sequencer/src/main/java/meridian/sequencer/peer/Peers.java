@@ -3,10 +3,12 @@ package meridian.sequencer.peer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
@@ -58,7 +60,10 @@ public final class Peers implements LinkHandler {
                 .filter(sequencer -> sequencer.id() != node.config().id())
                 .map(sequencer -> new Peer(sequencer.id(), sequencer.extraAddress(), network, roll, nowNanos))
                 .toList();
-        forks = new Forks(roll, all);
+        Map<Boolean, List<Peer>> bySite = all.stream()
+                .collect(Collectors.partitioningBy(
+                        peer -> node.site().node(peer.id()).isPresent()));
+        forks = new Forks(roll, bySite.get(true), bySite.get(false));
         network.listen(node.config().extraAddress(), Wire.PEER, this);
     }
 

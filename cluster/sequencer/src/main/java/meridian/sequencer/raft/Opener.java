@@ -64,7 +64,7 @@ record Opener(Node node, RaftFiles files, Transport transport, Function<Position
 
     private RatisServer start(RaftMember.Base base) throws IOException {
         List<Integer> voters = base.position().equals(Position.NONE)
-                ? node.cluster().nodes(NodeRole.SEQUENCER).stream()
+                ? node.cluster().firstSite().nodes(NodeRole.SEQUENCER).stream()
                         .map(NodeConfig::id)
                         .toList()
                 : base.membership().voters();

@@ -200,6 +200,15 @@ public final class RejoinGuard {
         return floor;
     }
 
+    /** An operator has promoted this member's site. History goes on from that checkpoint, whatever any log has held. */
+    public synchronized void onPromotion(Position checkpoint) {
+        distrust(false);
+        floor = checkpoint;
+        floorTerm = Math.max(floorTerm, checkpoint.term());
+        surveyed = true;
+        overridden = true;
+    }
+
     /** A member that has not been heard may only be paused, and its log would be overwritten when it woke. */
     private static void requireThatTheSilentHoldNothingAlone(List<Report> reports) {
         Membership membership = mostAdvanced(reports).membership();

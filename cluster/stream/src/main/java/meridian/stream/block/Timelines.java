@@ -6,6 +6,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import meridian.stream.Verdict;
 
 /**
@@ -52,6 +54,41 @@ public record Timelines(List<Timeline> all) {
 
     public boolean isEmpty() {
         return all.isEmpty();
+    }
+
+    /** A promotion's timeline has a negative ID, so that the table alone says which of two histories has superseded the other. */
+    public static long newPromotionId(RandomGenerator random) {
+        return random.nextLong(Long.MIN_VALUE + 1, -1);
+    }
+
+    /** How often a standby site has been promoted in this history. Allocates nothing. */
+    public int promotions() {
+        int count = 0;
+        for (int i = 0; i < all.size(); i++) {
+            count += all.get(i).id() < 0 ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Whether the newest timeline has been decided on, but lies wholly after this number. Only a promotion's is named in advance. */
+    public boolean beginsAfter(long sequence) {
+        return idAt(sequence) != currentId();
+    }
+
+    /** The timelines that have begun by this number. */
+    public Timelines upTo(long sequence) {
+        return new Timelines(all.stream()
+                .filter(timeline -> timeline.firstSequence() <= sequence)
+                .toList());
+    }
+
+    /** The first number that the two tables give to different timelines, or the largest if there is none. */
+    public long partsFromAt(Timelines other) {
+        return Stream.concat(all.stream(), other.all.stream())
+                .mapToLong(Timeline::firstSequence)
+                .filter(first -> idAt(first) != other.idAt(first))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     public long currentId() {

@@ -53,7 +53,7 @@ public final class DiskReporter implements Duty {
     /** Fills in what follows from the cluster file. The venue needs a majority of its sequencers, and half of its relays. */
     public static void describe(NodeConfig writer, ClusterConfig cluster, DiskReportEncoder report) {
         boolean sequencer = writer.has(NodeRole.SEQUENCER);
-        int alike = cluster.nodes(writer.role()).size();
+        int alike = cluster.site(writer.site()).nodes(writer.role()).size();
         report.sequencer(sequencer ? Flag.Yes : Flag.No).quorum((short) (sequencer ? alike / 2 + 1 : (alike + 1) / 2));
     }
 
@@ -64,8 +64,8 @@ public final class DiskReporter implements Duty {
             dueNanos = nowNanos + INTERVAL_NANOS;
             node.background().execute(this::measure);
         }
-        // One at a time, so that an outage piles up none.
-        if (unreported && ingress.available() && ingress.pendingBytes() == 0) {
+        // One at a time, so that an outage piles up none. A standby's disks must not stop the venue.
+        if (unreported && !node.standsBy() && ingress.available() && ingress.pendingBytes() == 0) {
             unreported = false;
             report.level(level);
             ingress.service(message, 0, MESSAGE_BYTES);

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import meridian.platform.Clock;
 import meridian.platform.LoginTickets;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
@@ -42,6 +43,7 @@ public final class SequencerClient implements Ingress {
     /** Tells apart the clients within one process. */
     private static final AtomicInteger INSTANCES = new AtomicInteger();
 
+    private final Node node;
     private final Network network;
     private final Clock clock;
     private final int nodeId;
@@ -92,6 +94,7 @@ public final class SequencerClient implements Ingress {
     }
 
     private SequencerClient(Node node, Network network, long submitterInNode, boolean patient) {
+        this.node = node;
         this.patient = patient;
         patienceNanos = patient ? LONG_PATIENCE_NANOS : PATIENCE_NANOS;
         this.network = network;
@@ -104,7 +107,7 @@ public final class SequencerClient implements Ingress {
         long nowNanos = clock.nanoTime();
         leaderHeardNanos = complainedNanos = sentNanos = nowNanos - PATIENCE_NANOS;
         connections = node.cluster().nodes(NodeRole.SEQUENCER).stream()
-                .map(sequencer -> new Connection(sequencer.serviceAddress(), nowNanos))
+                .map(sequencer -> new Connection(sequencer, nowNanos))
                 .toArray(Connection[]::new);
     }
 
@@ -244,6 +247,7 @@ public final class SequencerClient implements Ingress {
         }
         if (from == leader) {
             leaderHeardNanos = from.heardNanos;
+            node.onLeaderHeard(from.sequencer, term);
         }
     }
 
@@ -264,6 +268,7 @@ public final class SequencerClient implements Ingress {
     }
 
     private final class Connection implements LinkHandler {
+        private final NodeConfig sequencer;
         private final InetSocketAddress address;
         private Link link;
         private long heardNanos;
@@ -272,8 +277,9 @@ public final class SequencerClient implements Ingress {
         /** Whether it has said on this link that it does not lead. */
         private boolean follows;
 
-        Connection(InetSocketAddress address, long nowNanos) {
-            this.address = address;
+        Connection(NodeConfig sequencer, long nowNanos) {
+            this.sequencer = sequencer;
+            address = sequencer.serviceAddress();
             dialNanos = nowNanos;
             answeredNanos = nowNanos - PATIENCE_NANOS;
         }
@@ -318,7 +324,8 @@ public final class SequencerClient implements Ingress {
         private void sayPresent(Link on) {
             if (heardNanos - answeredNanos >= IngressFrames.STATUS_PERIOD_NANOS * 3 / 4) {
                 answeredNanos = heardNanos;
-                messages.begin(present).roles(roles);
+                // A node has no say in who leads at another site.
+                messages.begin(present).roles(sequencer.sharesASiteWith(node.config()) ? roles : 0);
                 messages.sendAndFlush(on);
             }
         }

@@ -1,7 +1,9 @@
 package meridian.stream.net;
 
-import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.platform.net.LinkMessages;
 import meridian.platform.net.Network;
 import meridian.protocol.links.AttestationEncoder;
@@ -9,13 +11,20 @@ import meridian.protocol.links.Feed;
 import meridian.protocol.links.StreamDamageEncoder;
 import meridian.protocol.links.StreamNoticeDecoder;
 import meridian.protocol.links.StreamSubscriptionEncoder;
+import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
 
 /** What a replica has to tell a relay, and the notices by which the relay wakes it. Only the newest attestation matters, so none is ever queued. */
 public final class RelayConnection extends Connection {
+    /** No order waits for a standby, so a witness spends little on telling it. */
+    private static final long OTHER_SITE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final LinkMessages messages = new LinkMessages();
     private final AttestationEncoder attestation = new AttestationEncoder();
     private final int nodeId;
+    private final Clock clock;
+    private final long intervalNanos;
+    private long attestedNanos;
     private long attestedSequence;
     private long attestedChain;
     private boolean attestationUnsent;
@@ -25,8 +34,11 @@ public final class RelayConnection extends Connection {
 
     private boolean notified;
 
-    public RelayConnection(Node node, Network network, InetSocketAddress address) {
-        super(node.clock(), network, address);
+    public RelayConnection(Node node, Network network, NodeConfig relay) {
+        super(node.clock(), network, relay.peerAddress());
+        this.clock = node.clock();
+        this.intervalNanos = relay.sharesASiteWith(node.config()) ? 0 : OTHER_SITE_NANOS;
+        this.attestedNanos = clock.nanoTime() - intervalNanos;
         this.nodeId = node.config().id();
     }
 
@@ -63,7 +75,7 @@ public final class RelayConnection extends Connection {
         if (!isOpen() || link().queuedBytes() > 0) {
             return;
         }
-        if (attestationUnsent) {
+        if (attestationUnsent && isAttestationDue()) {
             attestationUnsent = false;
             messages.begin(attestation)
                     .witnessId(nodeId)
@@ -76,6 +88,16 @@ public final class RelayConnection extends Connection {
             messages.sendAndFlush(link());
             damagedSequence = 0;
         }
+    }
+
+    private boolean isAttestationDue() {
+        if (intervalNanos == 0 || attestedSequence % StreamTail.ATTESTED_BY_ALL == 0) {
+            return true;
+        }
+        long nowNanos = clock.nanoTime();
+        boolean due = nowNanos - attestedNanos >= intervalNanos;
+        attestedNanos = due ? nowNanos : attestedNanos;
+        return due;
     }
 
     @Override

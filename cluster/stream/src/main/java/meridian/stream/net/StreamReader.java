@@ -69,7 +69,7 @@ public final class StreamReader implements Duty {
     /** Every other keeper of the stream: the relays, then the sequencers. */
     public static List<InetSocketAddress> sourcesFor(Node node) {
         return Stream.of(NodeRole.RELAY, NodeRole.SEQUENCER)
-                .flatMap(role -> node.cluster().nodes(role).stream())
+                .flatMap(role -> node.site().nodes(role).stream())
                 .filter(peer -> peer.id() != node.config().id())
                 .map(NodeConfig::peerAddress)
                 .toList();

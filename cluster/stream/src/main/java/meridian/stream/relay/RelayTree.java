@@ -1,10 +1,12 @@
 package meridian.stream.relay;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import meridian.platform.NodeConfig;
 
 /**
@@ -35,6 +37,16 @@ record RelayTree(boolean isRoot, List<NodeConfig> upstream, List<NodeConfig> oth
                 .filter(other -> !other.equals(relay) && !upstream.contains(other))
                 .toList();
         return new RelayTree(index < ROOTS, List.copyOf(upstream), others);
+    }
+
+    /** For a root of the standby site, best first: the other site's relays, of which each root prefers another, and then its own site's. */
+    List<NodeConfig> acrossSites(NodeConfig relay, List<NodeConfig> ofBothSites) {
+        Map<Boolean, List<NodeConfig>> bySite =
+                machinesInTurn(ofBothSites).stream().collect(Collectors.partitioningBy(relay::sharesASiteWith));
+        List<NodeConfig> sources = new ArrayList<>(bySite.get(false));
+        Collections.rotate(sources, -bySite.get(true).indexOf(relay));
+        sources.addAll(upstream);
+        return sources;
     }
 
     private static List<NodeConfig> machinesInTurn(List<NodeConfig> relays) {

@@ -44,9 +44,11 @@ final class Upstream implements Standing, AutoCloseable {
     private final long startedNanos;
     private final boolean isRoot;
     private final Quorum sequencers;
-    private final Feeder relays;
+    private final Feeder withinSite;
+    private final Feeder acrossSites;
     private final int usualRelays;
     private final int allRelays;
+    private Feeder relays;
     private long allRelaysUntilNanos;
     private long nextSequence;
     private long progressNanos;
@@ -65,19 +67,18 @@ final class Upstream implements Standing, AutoCloseable {
     private volatile String noMajority;
 
     Upstream(Node node, Network network, StreamLog log) {
-        RelayTree place = RelayTree.placeOf(node.config(), node.cluster().nodes(NodeRole.RELAY));
+        RelayTree place = RelayTree.placeOf(node.config(), node.site().nodes(NodeRole.RELAY));
         this.node = node;
         this.log = log;
         this.table = new RelayTimelines(node, log);
         this.isRoot = place.isRoot();
         this.sequencers = new Quorum(node, network);
-        this.relays = new Feeder(
-                node.clock(),
-                network,
-                Stream.concat(place.upstream().stream(), place.others().stream())
-                        .map(NodeConfig::peerAddress)
-                        .toList(),
-                this::believes);
+        this.withinSite = feederOf(network, Stream.concat(place.upstream().stream(), place.others().stream()));
+        this.acrossSites = isRoot && node.cluster().hasStandby()
+                ? feederOf(
+                        network, place.acrossSites(node.config(), node.cluster().nodes(NodeRole.RELAY)).stream())
+                : withinSite;
+        this.relays = withinSite;
         this.usualRelays = place.upstream().size();
         this.allRelays = usualRelays + place.others().size();
         this.nextSequence = log.lastSequence() + 1;
@@ -89,6 +90,11 @@ final class Upstream implements Standing, AutoCloseable {
         this.detourUntilNanos = progressNanos - DETOUR_NANOS;
         this.allRelaysUntilNanos = progressNanos;
         this.excusedNanos = progressNanos;
+    }
+
+    private Feeder feederOf(Network network, Stream<NodeConfig> sources) {
+        return new Feeder(
+                node.clock(), network, sources.map(NodeConfig::peerAddress).toList(), this::believes);
     }
 
     /** Appends what has been vouched for, and returns the number of blocks. */
@@ -158,7 +164,10 @@ final class Upstream implements Standing, AutoCloseable {
         boolean confirmed = confirmation != Confirmation.NONE;
         boolean isNews =
                 told != null && (!confirmed || told.currentId() != table.get().currentId());
-        if (isNews && (agreed != null || told.continues(table.get()))) {
+        // A site that has been superseded may run on until it hears of that.
+        if (isNews
+                && told.promotions() >= table.get().promotions()
+                && (agreed != null || told.continues(table.get()))) {
             if (table.adopt(told)) {
                 nextSequence = log.lastSequence() + 1;
                 close();
@@ -188,14 +197,17 @@ final class Upstream implements Standing, AutoCloseable {
             return;
         }
         plannedNanos = nowNanos;
+        chooseRelays();
         reviewTimelines(nowNanos);
         skipWhatIsGone(nowNanos);
         long stalledNanos = nowNanos - progressNanos;
         if (stalledNanos > STARVED_NANOS || relays.source() >= usualRelays) {
             allRelaysUntilNanos = nowNanos + ALL_RELAYS_NANOS;
         }
-        relays.useFirst(nowNanos - allRelaysUntilNanos < 0 ? allRelays : usualRelays);
-        boolean needsSequencers = isRoot ? planAsRoot(stalledNanos, nowNanos) : planAsChild(stalledNanos, nowNanos);
+        withinSite.useFirst(nowNanos - allRelaysUntilNanos < 0 ? allRelays : usualRelays);
+        boolean needsSequencers = isRoot && relays == withinSite
+                ? planAsRoot(stalledNanos, nowNanos)
+                : planAsChild(stalledNanos, nowNanos);
         if (needsSequencers) {
             sequencers.follow(nextSequence, stalledNanos, nowNanos);
         } else {
@@ -203,6 +215,15 @@ final class Upstream implements Standing, AutoCloseable {
         }
         head = Math.max(relays.head(nowNanos), sequencers.head(nowNanos));
         reviewMajority(nowNanos);
+    }
+
+    /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. */
+    private void chooseRelays() {
+        Feeder wanted = node.standsBy() ? acrossSites : withinSite;
+        if (wanted != relays) {
+            relays.close();
+            relays = wanted;
+        }
     }
 
     /** A neighbour's heartbeat proves nothing: it may be as stuck as this relay. Only a block does, or the sequencers. */

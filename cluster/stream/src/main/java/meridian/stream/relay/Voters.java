@@ -16,6 +16,8 @@ final class Voters {
     private final boolean[] listed;
     private int[] ids = {};
     private long adoptedAtIndex = Long.MIN_VALUE;
+    /** A promoted site numbers its entries afresh, and all of them are later than the old site's. */
+    private int adoptedPromotions;
 
     /** @param sources one for each sequencer, in the same order */
     Voters(List<NodeConfig> sequencers, Source[] sources) {
@@ -27,17 +29,23 @@ final class Voters {
     void review() {
         for (Source source : sources) {
             long index = source.appliedIndex();
-            if (index > adoptedAtIndex && reports(source.voters(), index) >= majorityOf(source.voters())) {
+            int promotions = source.timelines().promotions();
+            boolean isLater = promotions == adoptedPromotions ? index > adoptedAtIndex : promotions > adoptedPromotions;
+            if (isLater && reports(source.voters(), promotions, index) >= majorityOf(source.voters())) {
+                adoptedPromotions = promotions;
                 adopt(source.voters(), index);
             }
         }
     }
 
     /** How many of those on the list report it, at the entry or later. */
-    private int reports(int[] list, long index) {
+    private int reports(int[] list, int promotions, long index) {
         int count = 0;
         for (int i = 0; i < sources.length; i++) {
-            if (isOn(list, i) && sources[i].appliedIndex() >= index && Arrays.equals(sources[i].voters(), list)) {
+            if (isOn(list, i)
+                    && sources[i].timelines().promotions() == promotions
+                    && sources[i].appliedIndex() >= index
+                    && Arrays.equals(sources[i].voters(), list)) {
                 count++;
             }
         }

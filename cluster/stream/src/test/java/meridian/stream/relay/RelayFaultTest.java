@@ -159,7 +159,7 @@ class RelayFaultTest {
             NodeConfig config = cluster.config("relay-1");
             Files.delete(
                     Disks.segmentsIn(StreamLog.directoryIn(config.directory())).get(0));
-            var connection = new RelayConnection(cluster.node("matching-1"), cluster.network(), config.peerAddress());
+            var connection = new RelayConnection(cluster.node("matching-1"), cluster.network(), config);
 
             try (var relay = new LocalRelay(config.directory(), connection, 0)) {
                 relay.upkeep();

@@ -1,5 +1,6 @@
 package meridian.core.admin;
 
+import java.util.stream.IntStream;
 import meridian.core.rules.RuleVersions;
 import meridian.core.rules.Rules;
 import meridian.core.state.DiskReports;
@@ -19,6 +20,7 @@ import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
+import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.version.ClusterVersions;
 
 /** What the sequence says about the cluster itself. */
@@ -65,6 +67,19 @@ public final class Control {
             }
         }
         venue.noteWitnessChange();
+    }
+
+    /** The old site's witnesses are gone, and could not certify their own replacement. */
+    public void onPromotion(TimelineStartedDecoder started) {
+        int[] named = IntStream.range(0, MAX_WITNESSES)
+                .map(started::witnesses)
+                .filter(Nodes::inRange)
+                .toArray();
+        if (named.length > 0) {
+            IntStream.of(nodes.witnesses()).forEach(node -> nodes.setWitness(node, false));
+            IntStream.of(named).forEach(node -> nodes.setWitness(node, true));
+            venue.noteWitnessChange();
+        }
     }
 
     public RejectReason onSetWitness(SetWitnessDecoder request) {

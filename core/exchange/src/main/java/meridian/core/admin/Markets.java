@@ -126,10 +126,24 @@ public final class Markets {
         if (settlesPositions && !instrument.trustsIndex(venue.nowNanos())) {
             return RejectReason.StaleIndex;
         }
-        instrument.setStatus(request.status());
+        setStatus(instrument, request.status());
+        return null;
+    }
+
+    /** Orders that traders have cancelled may be back, so nothing trades until an operator says so. */
+    public void onPromotion() {
+        instruments.forEach(id -> {
+            switch (instruments.listed(id).status()) {
+                case CancelOnly, Halted, Delisted -> {}
+                default -> setStatus(instruments.listed(id), InstrumentStatus.CancelOnly);
+            }
+        });
+    }
+
+    private void setStatus(Instrument instrument, InstrumentStatus status) {
+        instrument.setStatus(status);
         distrusted.onChange(instrument);
         feed.updated(instrument);
-        return null;
     }
 
     public RejectReason onSetFeeds(SetFeedsDecoder request) {

@@ -45,7 +45,9 @@ public final class Timelines extends DenseTable {
     /** Whether the venue knew, when that timeline began, that clients may have heard of records which it lacks. */
     public boolean followsALoss(int number) {
         long cause = get(check(number), CAUSE);
-        return cause == TimelineCause.RecordsGivenUp.value() || cause == TimelineCause.Restored.value();
+        return cause == TimelineCause.RecordsGivenUp.value()
+                || cause == TimelineCause.Restored.value()
+                || cause == TimelineCause.Promoted.value();
     }
 
     public long id(int number) {

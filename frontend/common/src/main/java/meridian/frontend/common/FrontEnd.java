@@ -70,7 +70,7 @@ public abstract class FrontEnd implements Duty {
         long nowNanos = clock().nanoTime();
         replicas = new ReplicaPair(port.node, network, port.role.behind(), port.add(this), port.delivery, new Output());
         watch = new SupplyWatch(
-                replicas, port.node.cluster().nodes(port.role.behind()).size(), nowNanos);
+                replicas, port.node.site().nodes(port.role.behind()).size(), nowNanos);
         others = new OtherFrontEnds(port, network, heartbeat);
         cycleNanos = nowNanos;
         logins = new Logins(nowNanos);

@@ -37,7 +37,7 @@ final class OtherFrontEnds {
         this.network = network;
         this.wire = port.wire;
         this.question = question;
-        scouts = port.node.cluster().nodes(port.role).stream()
+        scouts = port.node.site().nodes(port.role).stream()
                 .filter(other -> other.id() != port.node.config().id())
                 .map(other -> new Scout(other.serviceAddress(port.role)))
                 .toList();

@@ -30,10 +30,12 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     /** A desk opens its port again when no other front end has been better for this long. */
     private static final long OUTDONE_NANOS = MILLISECONDS.toNanos(500);
 
-    private static final long SETTLING_NANOS = MILLISECONDS.toNanos(500);
+    static final long SETTLING_NANOS = MILLISECONDS.toNanos(500);
     private static final long SHEDDING_NANOS = SECONDS.toNanos(1);
+
     private static final Notice STOPPING =
             new Notice(Code.DRAINING, 0, "this front end is being stopped; go to another");
+
     private static final Notice NO_OUTCOMES =
             new Notice(Code.ASK_OTHERS, 0, "this front end cannot tell whether the others give outcomes");
     private static final Notice SLOW_LINK = new Notice(Code.CUT_OFF, 0, "this front end's link is slow; go to another");
@@ -48,6 +50,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private final Sessions sessions;
     private final Health health;
     private final OtherFrontEnds others;
+    private final SiteChange site;
     private final long maxConnections;
     private final Consumer<Connection> visitor = this::visit;
 
@@ -84,6 +87,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
                 replicas, intake, new Logins(reception, address, replicas, intake, this::justWoke, this::isFull));
         health = new Health(replicas, intake, nowNanos);
         others = new OtherFrontEnds(node, network);
+        site = new SiteChange(node, reception.deskCount());
         steppedNanos = nowNanos;
         unlistenedNanos = nowNanos - RELISTEN_NANOS;
     }
@@ -168,10 +172,12 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
             intake.admission().onStall(nowNanos);
         }
         actOnHealth(nowNanos);
+        site.review(nowNanos, sessions.size());
+        intake.admission().window().setSpansSites(site.maySpanSites(nowNanos));
         Drain draining = drain;
         // Once every desk is full they all listen, since an operator must still get in.
         boolean leavesNewcomersToOthers = isFull() && reception.hasFreePlaces();
-        if (!replicas.hasStarted() || cutOff || shedding != null || draining != null || leavesNewcomersToOthers) {
+        if (!replicas.hasStarted() || cutOff || sendingAway() != null || leavesNewcomersToOthers) {
             stopListening();
         } else if (listener == null && nowNanos - unlistenedNanos >= RELISTEN_NANOS) {
             packets = new ClientPackets(connections, sessions);
@@ -184,6 +190,12 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         if (draining != null && connections.size() == 0 && intake.allCommitted()) {
             draining.finished().complete(null);
         }
+    }
+
+    /** Null while its clients may stay. */
+    private Drain sendingAway() {
+        Drain urgent = shedding != null ? shedding : drain;
+        return urgent != null ? urgent : site.drain();
     }
 
     /** Without files to spare, a front end could reach neither a new leader nor its operators. Strangers make way, and so do not count. */
@@ -235,7 +247,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         boolean unavailable = health.venueUnavailable() || (connection.accepted() && intake.isClosedTo(connection));
         connection.visit(connections.nowNanos(), unavailable, askOthers);
         connection.reportHalt(replicas.haltedAt());
-        Drain draining = shedding != null ? shedding : drain;
+        Drain draining = sendingAway();
         if (draining != null) {
             draining.visit(connection, connections.nowNanos());
         }
@@ -246,7 +258,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     }
 
     private Notice adviceToScouts() {
-        if (justWoke() || cutOff || drain != null || isFull() || replicas.disksAreFull()) {
+        if (justWoke() || cutOff || drain != null || site.drain() != null || isFull() || replicas.disksAreFull()) {
             return new Notice(Code.UNAVAILABLE, 0, "this front end takes nobody just now");
         }
         return health.isPrompt()
@@ -294,7 +306,9 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         if (cutOff || shedding != null) {
             return "cut off, or its link is slow";
         }
-        return (listener != null || isFull()) && health.works() ? null : "waiting for the sequence";
+        return (listener != null || isFull() || site.drain() != null) && health.works()
+                ? null
+                : "waiting for the sequence";
     }
 
     /** For any thread. The result completes when every client has gone. */

@@ -26,8 +26,15 @@ final class Latency {
     private double mostRecordsPerSecond;
     private double calmRecordsPerSecond;
 
+    private boolean spansSites;
+
     long nanos() {
-        return Math.max(shortestNanos, stubbornNanos);
+        return Math.max(spansSites ? LONGEST_DRIFT_NANOS : shortestNanos, stubbornNanos);
+    }
+
+    /** While the venue moves, round trips get longer at a stroke, and finding that out by trial would take seconds. */
+    void setSpansSites(boolean spans) {
+        spansSites = spans;
     }
 
     /** @param calm whether nobody waited and nothing stalled meanwhile */

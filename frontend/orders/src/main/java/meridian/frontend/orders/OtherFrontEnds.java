@@ -48,7 +48,7 @@ final class OtherFrontEnds {
         clock = node.clock();
         nowNanos = clock.nanoTime();
         doubtedNanos = nowNanos - LINGER_NANOS;
-        scouts = node.cluster().nodes(NodeRole.ORDERS).stream()
+        scouts = node.site().nodes(NodeRole.ORDERS).stream()
                 .filter(other -> other.id() != node.config().id())
                 .map(other -> new Scout(
                         other.serviceAddress(NodeRole.ORDERS),

@@ -92,6 +92,10 @@ final class Window {
         longPingNanos = Math.max(longPingNanos, Math.min(pingNanos, LONGEST_PING_NANOS));
     }
 
+    void setSpansSites(boolean spans) {
+        latency.setSpansSites(spans);
+    }
+
     void onFull() {
         wasFull = true;
     }

@@ -42,6 +42,7 @@ import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.sbe.StopReplacedEncoder;
+import meridian.protocol.sbe.TimelineStartedEncoder;
 
 /** The one place that says what each cluster version adds. docs/versions.md shows how to add one. */
 public final class KnownVersions {
@@ -112,6 +113,8 @@ public final class KnownVersions {
             .withMessage(FixOrderReportEncoder.TEMPLATE_ID)
             .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.resetsEncodingOffset())
             .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.originEncodingOffset())
+            // A standby site.
+            .withFields(TimelineStartedEncoder.TEMPLATE_ID, TimelineStartedEncoder.witnessesEncodingOffset())
             // Auctions.
             .withMessage(StartAuctionEncoder.TEMPLATE_ID)
             .withMessage(AuctionUpdateEncoder.TEMPLATE_ID)

@@ -34,7 +34,7 @@ public interface Proposer {
 
             @Override
             public boolean hasRoom() {
-                return routes.hasRoom();
+                return !replica.node().standsBy() && routes.hasRoom();
             }
 
             @Override

@@ -2,6 +2,7 @@ package meridian.operator.cli.history;
 
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -28,6 +29,11 @@ final class Lines {
                 .map(column -> column.substring(0, column.indexOf(':')))
                 .map(heading -> csv ? heading : heading.toUpperCase(Locale.ROOT))
                 .toArray());
+    }
+
+    static Lines csv(PrintWriter out, List<String> headings) {
+        return new Lines(
+                out, true, headings.stream().map(heading -> heading + ":1").toArray(String[]::new));
     }
 
     /** A null is an empty cell. */

@@ -49,9 +49,11 @@ public final class FoundCommand extends ClusterCommand {
     }
 
     private static NodeConfig sequencer(ClusterConfig cluster, String name) {
-        return cluster.node(name)
+        return cluster.firstSite()
+                .node(name)
                 .filter(node -> node.has(NodeRole.SEQUENCER))
-                .orElseThrow(() -> new OperatorException("the cluster file has no sequencer " + name));
+                .orElseThrow(() -> new OperatorException("the cluster file has no sequencer " + name
+                        + (cluster.hasStandby() ? " at its first site" : "")));
     }
 
     private static void requireUnused(NodeConfig node) throws IOException {

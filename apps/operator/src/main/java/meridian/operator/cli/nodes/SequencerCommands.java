@@ -1,6 +1,7 @@
 package meridian.operator.cli.nodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,15 +65,18 @@ public final class SequencerCommands {
         public Integer call() {
             Cluster cluster = target.cluster();
             NodeStatus leader = cluster.awaitLeader(ELECTION_PATIENCE);
-            NodeStatus answer = members == null
-                    ? leader
-                    : QuorumChange.during(cluster, NodeRole.SEQUENCER, () -> change(cluster, leader));
+            NodeStatus answer = members == null ? leader : set(cluster, leader, members, out());
             out().println("Members: " + String.join(", ", answer.texts("members")));
             return 0;
         }
 
+        static NodeStatus set(Cluster cluster, NodeStatus leader, List<String> members, PrintWriter out) {
+            return QuorumChange.during(cluster, NodeRole.SEQUENCER, () -> change(cluster, leader, members, out));
+        }
+
         /** A leader says every so often how far it has got. If it dies or hands over, the next is asked to go on. */
-        private NodeStatus change(Cluster cluster, NodeStatus firstLeader) {
+        private static NodeStatus change(
+                Cluster cluster, NodeStatus firstLeader, List<String> members, PrintWriter out) {
             new Maintenance(cluster, Duration.ZERO)
                     .safety()
                     .whyDrainsRuleOut(members.stream().map(String::strip).toList())
@@ -96,8 +100,8 @@ public final class SequencerCommands {
                 }
                 if (!awaited.equals(told)) {
                     told = awaited;
-                    out().println("Not done yet: waiting for " + awaited + ".");
-                    out().flush();
+                    out.println("Not done yet: waiting for " + awaited + ".");
+                    out.flush();
                 }
                 Await.pause(ASK_AGAIN);
             }

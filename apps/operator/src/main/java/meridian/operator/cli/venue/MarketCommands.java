@@ -1,29 +1,26 @@
 package meridian.operator.cli.venue;
 
+import java.util.List;
 import java.util.Map;
+import meridian.client.OperatorClient;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
+import meridian.operator.venue.Venue;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Opening and closing one market. */
 public final class MarketCommands {
     private MarketCommands() {}
 
-    abstract static class SetStatus extends OperatorCommand {
-        private final InstrumentStatus status;
+    private static final String INSTRUMENT = "A symbol, or an ID, which works without risk replicas.";
 
-        @Parameters(paramLabel = "INSTRUMENT", description = "A symbol, or an ID, which works without risk replicas.")
-        private String symbol;
-
-        SetStatus(InstrumentStatus status) {
-            this.status = status;
-        }
-
-        @Override
-        public Integer call() {
+    abstract static class StatusChanger extends OperatorCommand {
+        int setStatus(String symbol, InstrumentStatus status) {
             int id = Catalogue.instrumentId(venue(), symbol);
             String named = Catalogue.isId(symbol) ? "Instrument " + id : symbol;
             return request(
@@ -34,6 +31,22 @@ public final class MarketCommands {
                             "its positions would be settled at an index that is not trusted: give the price with set-index first",
                             RejectReason.BookCrossed,
                             "an auction has left its bids above its asks: reopen it with 'meridian auction'"));
+        }
+    }
+
+    abstract static class SetStatus extends StatusChanger {
+        private final InstrumentStatus status;
+
+        @Parameters(paramLabel = "INSTRUMENT", description = INSTRUMENT)
+        private String symbol;
+
+        SetStatus(InstrumentStatus status) {
+            this.status = status;
+        }
+
+        @Override
+        public Integer call() {
+            return setStatus(symbol, status);
         }
     }
 
@@ -52,9 +65,36 @@ public final class MarketCommands {
     }
 
     @Command(name = "resume", description = "Open a book again.")
-    public static final class Resume extends SetStatus {
-        Resume() {
-            super(InstrumentStatus.Open);
+    public static final class Resume extends StatusChanger {
+        @Parameters(arity = "0..1", paramLabel = "INSTRUMENT", description = INSTRUMENT)
+        private String symbol;
+
+        @Option(
+                names = "--all",
+                description = "Open every book that is in cancel-only, as after a promotion. Halted books stay so.")
+        private boolean all;
+
+        @Override
+        public Integer call() {
+            if (all == (symbol != null)) {
+                throw new OperatorException("name one instrument, or give --all");
+            }
+            return all ? resumeAll() : setStatus(symbol, InstrumentStatus.Open);
+        }
+
+        private int resumeAll() {
+            List<Integer> ids = Catalogue.of(venue()).reference().instruments().stream()
+                    .filter(instrument -> instrument.status() == InstrumentStatus.CancelOnly)
+                    .map(instrument -> instrument.id())
+                    .toList();
+            try (OperatorClient operator = venue().operator()) {
+                ids.stream()
+                        .map(id -> operator.setInstrumentStatus(id, InstrumentStatus.Open))
+                        .toList()
+                        .forEach(Venue::outcome);
+            }
+            out().printf("%d books were in cancel-only, and are now Open.%n", ids.size());
+            return 0;
         }
     }
 

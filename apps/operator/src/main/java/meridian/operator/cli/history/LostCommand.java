@@ -1,0 +1,130 @@
+package meridian.operator.cli.history;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.history.rows.RecordOutput;
+import meridian.history.rows.Recorder;
+import meridian.history.rows.Rows;
+import meridian.history.rows.Table;
+import meridian.operator.OperatorException;
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.history.LostRecords;
+import meridian.operator.history.Past;
+import meridian.platform.disk.OwnerOnly;
+import meridian.stream.log.SegmentReader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "lost",
+        description = "List the orders, fills and transfers in records that the venue has lost, as after a promotion.",
+        footer = {
+            "",
+            "It writes a CSV file for each table of the SQL history that those records would have added to. docs/history.md has the columns."
+        })
+public final class LostCommand extends ClusterCommand {
+    private static final int ROWS_AT_A_TIME = 10_000;
+
+    @Parameters(
+            paramLabel = "DIR",
+            arity = "1..*",
+            description = "The abandoned/ directories of the old site's sequencers and relays, or copies of them.")
+    private List<Path> paths;
+
+    @Option(
+            names = "--to",
+            required = true,
+            paramLabel = "DIR",
+            description = "Where to write the lists. It must not exist yet.")
+    private Path destination;
+
+    private final Map<Table, Sheet> sheets = new EnumMap<>(Table.class);
+
+    private record Sheet(PrintWriter file, Lines lines, AtomicLong rows) {}
+
+    @Override
+    public Integer call() throws IOException {
+        if (Files.exists(destination)) {
+            throw new OperatorException(destination + " is already there; name a new directory");
+        }
+        try (Past past = new Past(target.cluster())) {
+            Optional<LostRecords> lost = LostRecords.latestAmong(paths, past.timelines());
+            if (lost.isEmpty()) {
+                out().println("Those files hold no record that the venue has lost.");
+                return 0;
+            }
+            execute(lost.get(), past);
+            out().printf(
+                            "Records %d to %d were lost, and are in %s.%n",
+                            lost.get().first(), lost.get().last(), lost.get().directory());
+        } finally {
+            sheets.values().forEach(sheet -> sheet.file().close());
+        }
+        sheets.forEach((table, sheet) -> {
+            if (sheet.file().checkError()) {
+                throw new OperatorException("cannot write " + fileOf(table));
+            }
+            out().printf("%9d rows in %s%n", sheet.rows().get(), fileOf(table));
+        });
+        return 0;
+    }
+
+    private void execute(LostRecords lost, Past past) throws IOException {
+        long lastKept = lost.first() - 1;
+        if (lastKept >= past.head() || !past.isOfThisHistory(lastKept, lost.previousDigest())) {
+            throw new OperatorException("the records in " + lost.directory() + " do not follow on from record "
+                    + lastKept + " of this venue, or it no longer keeps that record");
+        }
+        RecordOutput output = new RecordOutput();
+        Recorder recorder = new Recorder(past.coreAt(lastKept, output), output, lastKept);
+        OwnerOnly.directory(destination);
+        List.of(Table.ORDER_EVENTS, Table.FILLS, Table.TRANSFERS).forEach(this::sheetOf);
+        SegmentReader.replay(
+                lost.directory(),
+                lost.first(),
+                lost.last(),
+                (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+                    recorder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+                    if (recorder.rowCount() >= ROWS_AT_A_TIME || sequence == lost.last()) {
+                        recorder.cut().tables().forEach(this::write);
+                    }
+                });
+    }
+
+    private void write(Table table, Rows rows) {
+        Sheet sheet = sheetOf(table);
+        Object[] cells = new Object[rows.width()];
+        for (int row = 0; row < rows.count(); row++) {
+            for (int column = 0; column < cells.length; column++) {
+                long number = rows.number(row, column);
+                cells[column] = number == Rows.NULL ? null : Objects.requireNonNullElse(rows.text(row, column), number);
+            }
+            sheet.lines().print(cells);
+        }
+        sheet.rows().addAndGet(rows.count());
+    }
+
+    private Sheet sheetOf(Table table) {
+        return sheets.computeIfAbsent(table, absent -> {
+            try {
+                PrintWriter file = new PrintWriter(Files.newBufferedWriter(fileOf(table)));
+                return new Sheet(file, Lines.csv(file, table.columns()), new AtomicLong());
+            } catch (IOException e) {
+                throw new OperatorException("cannot write " + fileOf(table) + ": " + e, e);
+            }
+        });
+    }
+
+    private Path fileOf(Table table) {
+        return destination.resolve(table.label() + ".csv");
+    }
+}

@@ -1,0 +1,65 @@
+package meridian.operator.cli.nodes;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import meridian.operator.cluster.Cluster;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "move",
+        description = "Move the venue to its standby site while trading. The site that it leaves becomes the standby.",
+        footer = {"", "Nothing is lost. If the command is interrupted, give it again, for either site."})
+public final class MoveCommand extends WitnessChanger {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    @Parameters(paramLabel = "SITE", description = "Where the venue is to run.")
+    private String siteName;
+
+    @Override
+    public Integer call() {
+        Cluster cluster = venue().cluster();
+        ClusterConfig site = cluster.site(siteName);
+        cluster.awaitReady(
+                site.nodes().stream()
+                        .filter(node -> !node.has(NodeRole.HISTORY))
+                        .toList(),
+                PATIENCE,
+                () -> {});
+        venue().operator().close(); // A wrong password must not leave the venue half moved.
+
+        List<String> sequencers =
+                site.nodes(NodeRole.SEQUENCER).stream().map(NodeConfig::name).toList();
+        SequencerCommands.Members.set(cluster, cluster.awaitLeader(PATIENCE), sequencers, out());
+        out().println("Members: " + String.join(", ", sequencers));
+        out().flush();
+
+        List<Integer> witnesses = witnessIds();
+        applyInTurn(witnesses, stepsTo(site, witnesses));
+        out().printf("%s is the venue, and the other site stands by.%n", siteName);
+        return 0;
+    }
+
+    /** One joins, and then one leaves, so that one can fail at any step. */
+    private List<Change> stepsTo(ClusterConfig site, List<Integer> witnesses) {
+        Deque<NodeConfig> joining = new ArrayDeque<>(site.firstWitnesses());
+        joining.removeIf(node -> witnesses.contains(node.id()));
+        Deque<NodeConfig> leaving = new ArrayDeque<>(venue().cluster().config().nodes(NodeRole.MATCHING));
+        leaving.removeIf(node -> !witnesses.contains(node.id()) || node.site().equals(siteName));
+        List<Change> steps = new ArrayList<>();
+        int count = witnesses.size();
+        while (!joining.isEmpty() || !leaving.isEmpty()) {
+            boolean joins = !joining.isEmpty()
+                    && (leaving.isEmpty() || count <= site.firstWitnesses().size());
+            steps.add(new Change(joins ? joining.remove() : leaving.remove(), joins));
+            count += joins ? 1 : -1;
+        }
+        return steps;
+    }
+}

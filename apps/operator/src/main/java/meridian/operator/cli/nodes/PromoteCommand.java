@@ -1,0 +1,166 @@
+package meridian.operator.cli.nodes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import meridian.operator.OperatorException;
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Daemons;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.sequencer.standby.Promotion;
+import meridian.stream.block.Timelines;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "promote",
+        description = "Make the standby site the venue, after the other site has been lost.",
+        footer = {
+            "",
+            "Whatever had not reached the standby is lost, and every book goes to cancel-only. Follow docs/runbooks/losing-a-site.md.",
+            "If the command is interrupted, give it again."
+        })
+public final class PromoteCommand extends ClusterCommand {
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+
+    /** Long enough for the site's relays to have taken from each other what only one of them had. */
+    private static final Duration SETTLING = Duration.ofSeconds(2);
+
+    @Parameters(paramLabel = "SITE", description = "The site that is to take over.")
+    private String siteName;
+
+    @Option(names = "--reason", required = true, description = "For the audit trail.")
+    private String reason;
+
+    // There is no gain to measure. It is off because two sites that cannot hear each other would both trade. Give it
+    // only as
+    // docs/runbooks/losing-a-site.md says (journal/460).
+    @Option(names = "--old-site-is-stopped", description = "Required. Confirms that the other site can take no order.")
+    private boolean confirmed;
+
+    private Cluster cluster;
+    private ClusterConfig site;
+
+    @Override
+    public Integer call() {
+        cluster = target.cluster();
+        site = cluster.site(siteName);
+        Optional<NodeStatus> leader = cluster.leader();
+        if (leader.isPresent() && leader.get().node().site().equals(siteName)) {
+            out().printf(
+                            "%s is the venue already: %s leads, in timeline %s.%n",
+                            siteName, leader.get().name(), leader.get().text("timeline"));
+            return 0;
+        }
+        if (leader.isPresent()) {
+            throw new OperatorException(
+                    "nothing was done, because " + leader.get().name() + " still leads. 'meridian move " + siteName
+                            + "' moves a venue that runs, and loses nothing");
+        }
+        if (!confirmed) {
+            throw new OperatorException(
+                    "nothing was done. " + siteName + " has the records up to " + Collections.max(relayEnds())
+                            + ". Make sure that the other site can take no order, even if it is only cut off from here, and then add --old-site-is-stopped");
+        }
+        awaitStillRelays();
+        Promotion promotion = promote();
+        out().printf(
+                        "Every record up to %d stands. Records from %d on may be lost.%n",
+                        promotion.lastSequence(), promotion.lastSequence() + 1);
+        out().flush();
+        awaitOutput(promotion);
+        out().printf(
+                        "%s is the venue, in timeline %s. Its books take only cancels until you give 'meridian resume'.%n",
+                        siteName, Timelines.nameOf(promotion.timelineId()));
+        return 0;
+    }
+
+    private void awaitStillRelays() {
+        Await.until("the stream to stop", PATIENCE, () -> {
+            List<Long> before = relayEnds();
+            Await.pause(SETTLING);
+            return Await.unless(before.equals(relayEnds()), "records still reach the relays of " + siteName);
+        });
+    }
+
+    private List<Long> relayEnds() {
+        return cluster.statuses(site.nodes(NodeRole.RELAY)).stream()
+                .map(NodeStatus::sequence)
+                .toList();
+    }
+
+    /** Nothing changes until a majority has said that it can. */
+    private Promotion promote() {
+        List<JsonNode> plans = askAMajority("plan-promotion", Map.of(), "nothing was done");
+        Promotion fresh = plans.stream()
+                .map(PromoteCommand::promotionIn)
+                .reduce(Promotion::reaching)
+                .orElseThrow()
+                .renamed();
+        // One that was given up, and that the stream has since gone beyond, must not be finished now.
+        Promotion promotion = plans.stream()
+                .filter(plan -> plan.path("under_way").asBoolean())
+                .map(PromoteCommand::promotionIn)
+                .filter(begun -> begun.lastSequence() == fresh.lastSequence())
+                .findFirst()
+                .orElse(fresh);
+        Map<String, String> parameters = new HashMap<>(promotion.fields());
+        parameters.put("reason", reason);
+        askAMajority("promote", parameters, "the promotion is unfinished, so give the command again");
+        return promotion;
+    }
+
+    private static Promotion promotionIn(JsonNode plan) {
+        return Promotion.of(name -> plan.path("promotion").path(name).asText());
+    }
+
+    private List<JsonNode> askAMajority(String action, Map<String, String> parameters, String otherwise) {
+        List<NodeConfig> sequencers = site.nodes(NodeRole.SEQUENCER);
+        List<CompletableFuture<JsonNode>> asked = sequencers.stream()
+                .map(sequencer -> CompletableFuture.supplyAsync(
+                        () -> cluster.action(sequencer, action, parameters),
+                        task -> new Daemons(action).newThread(task).start()))
+                .toList();
+        List<JsonNode> answers = new ArrayList<>();
+        for (CompletableFuture<JsonNode> answer : asked) {
+            try {
+                answers.add(answer.join());
+            } catch (CompletionException e) {
+                err().println("Warning: " + e.getCause().getMessage());
+            }
+        }
+        if (2 * answers.size() <= sequencers.size()) {
+            throw new OperatorException("only " + answers.size() + " of the " + sequencers.size() + " sequencers of "
+                    + siteName + " can take over; " + otherwise);
+        }
+        return answers;
+    }
+
+    private void awaitOutput(Promotion promotion) {
+        String timeline = Timelines.nameOf(promotion.timelineId());
+        Await.until(siteName + " to give output", PATIENCE, () -> {
+            List<NodeStatus> statuses = cluster.statuses(site.nodes());
+            boolean leads = statuses.stream()
+                    .anyMatch(
+                            status -> status.leads() && status.text("timeline").equals(timeline));
+            boolean certifies = statuses.stream()
+                    .anyMatch(status -> status.witnesses()
+                            && status.ready()
+                            && status.number("certified") > promotion.lastSequence());
+            return Await.unless(leads && certifies, "it gives none yet" + NodeStatus.troubles(statuses));
+        });
+    }
+}

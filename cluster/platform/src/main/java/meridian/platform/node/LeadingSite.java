@@ -1,0 +1,46 @@
+package meridian.platform.node;
+
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+
+/** Whether a node's site is the standby. The venue is at the site of the last leader that the node has heard. Any thread may call. */
+final class LeadingSite {
+    /** For this long a leader outranks those of earlier terms. Terms can start again after disks were lost, so it cannot be for ever. */
+    private static final long OUTRANKS_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Node node;
+    private final boolean hasStandby;
+    private long term;
+    private long heardNanos;
+    private volatile boolean standsBy;
+
+    LeadingSite(Node node) {
+        this.node = node;
+        hasStandby = node.cluster().hasStandby();
+        standsBy = hasStandby;
+        NodeConfig own = node.config();
+        // The other nodes have no lasting link to the sequencers, and do the same at either site.
+        if (own.carriesOrders() || own.isReplica()) {
+            node.admin().gauge("standby", "1 while this node's site stands by", () -> standsBy ? 1 : 0);
+        }
+    }
+
+    boolean standsBy() {
+        return standsBy;
+    }
+
+    void onLeaderHeard(NodeConfig leader, long itsTerm) {
+        if (hasStandby) {
+            follow(leader, itsTerm, node.clock().nanoTime());
+        }
+    }
+
+    private synchronized void follow(NodeConfig leader, long itsTerm, long nowNanos) {
+        if (itsTerm >= term || nowNanos - heardNanos > OUTRANKS_NANOS) {
+            term = itsTerm;
+            heardNanos = nowNanos;
+            standsBy = !leader.sharesASiteWith(node.config());
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package meridian.sequencer.standby;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.sequencer.apply.Applier;
+import meridian.sequencer.apply.Checkpoint;
+import meridian.sequencer.apply.RelayChoice;
+import meridian.sequencer.numbering.TimelineStart;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.rejoin.Membership;
+import meridian.sequencer.rejoin.Position;
+import meridian.sequencer.rejoin.RejoinGuard;
+import meridian.sequencer.rejoin.Report;
+import meridian.sequencer.rejoin.Report.Flag;
+import meridian.stream.block.Timelines;
+
+/** Keeps a sequencer of the standby site fit to take over, and has it do so. The consensus thread reviews; any thread may call the rest. */
+public final class Standby {
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long FIRST_ROUNDS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final Node node;
+    private final RaftMember raft;
+    private final RejoinGuard guard;
+    private final Applier applier;
+    private final FollowedNumbers numbers;
+
+    private long roundNanos;
+    private volatile boolean catchingUp;
+    private volatile boolean hearsLeader;
+    private volatile boolean standsBy;
+    private volatile String trouble = "";
+
+    /** Guarded by this. */
+    private Checkpoint installing;
+
+    public Standby(Node node, RaftMember raft, RejoinGuard guard, Applier applier) {
+        this.node = node;
+        this.raft = raft;
+        this.guard = guard;
+        this.applier = applier;
+        numbers = new FollowedNumbers(node, applier);
+        roundNanos = node.clock().nanoTime() - ROUND_NANOS;
+    }
+
+    /** @param heard this member's own report, and its peers' recent ones */
+    public void review(List<Report> heard, long nowNanos) {
+        Optional<Report> leader =
+                heard.stream().filter(report -> report.is(Flag.LEADS)).max(Comparator.comparingLong(Report::term));
+        hearsLeader = leader.isPresent();
+        if (leader.isEmpty()) {
+            return;
+        }
+        Membership members = leader.get().membership();
+        standsBy = node.site().node(leader.get().id()).isEmpty()
+                && !members.contains(node.config().id());
+        if (standsBy
+                && !catchingUp
+                && nowNanos - roundNanos >= (numbers.isFollowing() ? ROUND_NANOS : FIRST_ROUNDS_NANOS)) {
+            roundNanos = nowNanos;
+            catchingUp = true;
+            Report follower = heard.stream()
+                    .filter(report -> members.contains(report.id())
+                            && report.is(Flag.CURRENT)
+                            && report.is(Flag.TRUSTED)
+                            && !report.is(Flag.LEADS))
+                    .findFirst()
+                    .orElse(leader.get());
+            node.background().execute(() -> catchUp(follower));
+        }
+    }
+
+    private void catchUp(Report member) {
+        try {
+            numbers.catchUp(member);
+            trouble = "";
+        } catch (IOException e) {
+            trouble = ": " + e.getMessage();
+        }
+        catchingUp = false;
+    }
+
+    /** Whether the last leader that it heard was at the other site, and did not count it as a member. */
+    public boolean standsBy() {
+        return standsBy;
+    }
+
+    /** For one that {@link #standsBy}. */
+    public Optional<String> whyNotReady() {
+        if (!hearsLeader) {
+            return Optional.of("it stands by, and hears no leader");
+        }
+        return whyTooEarly()
+                .or(() -> numbers.isFollowing() && trouble.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of("it stands by, but does not follow the stream yet" + trouble));
+    }
+
+    private Optional<String> whyTooEarly() {
+        return node.finalVersion() < TimelineStart.PROMOTION_VERSION
+                ? Optional.of("no site can be promoted until cluster version " + TimelineStart.PROMOTION_VERSION
+                        + " is final")
+                : Optional.empty();
+    }
+
+    /** One that this sequencer has been given, and whose timeline it has not seen begin. It must be finished, and no other begun. */
+    public synchronized Optional<Promotion> underWay() {
+        return Promotion.in(
+                        installing != null ? installing : applier.checkpoints().newest())
+                .filter(promotion -> !isInstalled(promotion) || applier.sequence() <= promotion.lastSequence());
+    }
+
+    private boolean isInstalled(Promotion promotion) {
+        return applier.checkpoints().newest().state().timelines().idAt(promotion.lastSequence() + 1)
+                == promotion.timelineId();
+    }
+
+    /** Blocks, and changes nothing. Returns a promotion that this sequencer could carry out, with all that its site has. It has no timeline yet. */
+    public Promotion plan() throws IOException {
+        requireNoLeader();
+        List<Integer> members = raft.membership().everybody();
+        if (!raft.last().equals(Position.NONE)
+                && !members.isEmpty()
+                && members.stream().allMatch(id -> node.site().node(id).isPresent())) {
+            throw new IOException("by its log, its site is the venue already: see docs/runbooks/lost-quorum.md");
+        }
+        long lastSequence = numbers.at(RelayChoice.furthest(node)).sequence();
+        return new Promotion(Timelines.NO_ID, lastSequence, raft.last().index() + 2);
+    }
+
+    /** Blocks until the checkpoint is made. The sequencer then fetches the stream up to it, and takes part in an election. */
+    public synchronized void promote(Promotion promotion) throws IOException {
+        // A repeat must not vouch for the disk again, which may have lost entries since.
+        if (isInstalled(promotion) || underWay().equals(Optional.of(promotion))) {
+            return;
+        }
+        if (underWay().isPresent()) {
+            throw new IOException("another promotion is under way here");
+        }
+        requireNoLeader();
+        RelayChoice end = new RelayChoice(RelayChoice.furthest(node).relay(), promotion.lastSequence());
+        Checkpoint checkpoint = promotion.checkpoint(node.site(), numbers.at(end));
+        if (raft.server() == null || raft.last().index() >= promotion.index()) {
+            throw new IOException("its log has changed meanwhile");
+        }
+        installing = checkpoint;
+        standsBy = false;
+        guard.onPromotion(checkpoint.position());
+        applier.carryOnFrom(checkpoint);
+        node.admin()
+                .event(
+                        "promoted",
+                        promotion.lastSequence(),
+                        "its site takes over, in " + checkpoint.state().timelines());
+    }
+
+    private void requireNoLeader() throws IOException {
+        Optional<String> obstacle = hearsLeader ? Optional.of("it hears a leader") : whyTooEarly();
+        if (obstacle.isPresent()) {
+            throw new IOException(obstacle.get());
+        }
+    }
+}
