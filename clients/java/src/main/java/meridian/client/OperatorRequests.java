@@ -322,8 +322,12 @@ public abstract class OperatorRequests {
      */
     public CompletableFuture<Response.Done> amendInstrument(
             ReferenceData.Instrument book, Consumer<AmendInstrumentEncoder> change) {
-        return call(buffer ->
-                change.accept(book.presentTerms(new AmendInstrumentEncoder().wrapAndApplyHeader(buffer, 0, header()))));
+        return amendInstrument(terms -> change.accept(book.presentTerms(terms)));
+    }
+
+    /** The same, for a caller that sets every field but the client order ID. */
+    public CompletableFuture<Response.Done> amendInstrument(Consumer<AmendInstrumentEncoder> terms) {
+        return call(buffer -> terms.accept(new AmendInstrumentEncoder().wrapAndApplyHeader(buffer, 0, header())));
     }
 
     /** It cancels no order, even if the account has more. */

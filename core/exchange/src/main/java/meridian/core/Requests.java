@@ -430,6 +430,7 @@ final class Requests {
                 withDone(input.bind(new OpenSessionDecoder()::wrap), members::onOpenSession),
                 OpenSessionDecoder.ordersOnlyEncodingOffset(),
                 OpenSessionDecoder.readOnlyEncodingOffset(),
+                OpenSessionDecoder.keyNonceEncodingOffset(),
                 OpenSessionDecoder.BLOCK_LENGTH);
         ChangeCredentialDecoder change = input.bind(new ChangeCredentialDecoder()::wrap);
         route(

@@ -151,6 +151,24 @@ class AmendmentsTest {
     }
 
     @Test
+    void aWithdrawalAfterNewRatesDoesNotVisitEveryAccount() {
+        alice.sells(200).at(1_000);
+        for (int holder = 0; holder < 100; holder++) {
+            exchange.trader(PERPETUAL, 1_000).buys(2).at(1_000);
+        }
+        exchange.send.withdraw(bob.account(), DOLLARS, 1);
+        amend(PERPETUAL, terms -> terms.initialMarginBps((short) 2_000));
+        long before = exchange.core.visits();
+
+        exchange.send.withdraw(bob.account(), DOLLARS, 1);
+        long withWithdrawal = exchange.core.visits() - before;
+        bob.cancels(9);
+
+        // The fixture's own checks visit every account after each record.
+        assertThat(withWithdrawal).isLessThan(exchange.core.visits() - before - withWithdrawal + 20);
+    }
+
+    @Test
     void anAmendmentCannotUndoOneThatItHasNotSeen() {
         InstrumentView seen = exchange.core.instrument(SPOT);
         amend(SPOT, terms -> terms.minNotional(5));

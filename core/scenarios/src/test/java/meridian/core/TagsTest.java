@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.core.view.OwnOrderView;
 import meridian.core.view.OwnOrders;
@@ -21,9 +22,11 @@ import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OrderStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
+import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -193,6 +196,15 @@ class TagsTest {
         assertThat(exchange.core.apiKeys(alice.account()))
                 .extracting(SessionView::id)
                 .containsExactly(reader.session());
+    }
+
+    @Test
+    void aSessionIsReadOnlyEvenIfItsRequestEndsWithThatField() {
+        exchange.send.session(99, SessionKind.Trader, alice.account()).readOnly(Flag.Yes);
+        exchange.send.message().putShort(0, (short) OpenSessionEncoder.keyNonceEncodingOffset());
+        exchange.send.request(Sender.OPERATOR);
+
+        assertThat(exchange.core.session(99).readOnly()).isTrue();
     }
 
     private void cancel(Trader sender, Consumer<CancelAccountOrderEncoder> name) {

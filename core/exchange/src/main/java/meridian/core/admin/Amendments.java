@@ -41,7 +41,7 @@ public final class Amendments {
             return refusal;
         }
         if (!hasSameRates(book, listing)) {
-            state.drift.onNewRates(book);
+            state.drift.onNewRates();
         }
         state.instruments.amend(book, listing, state.venue.nowNanos());
         state.distrusted.onChange(book);

@@ -21,6 +21,7 @@ public final class Drift {
     private final Instruments instruments;
     private int marksInLap;
     private long moves = 1;
+    private long partsForRates;
 
     Drift(Venue venue, Instruments instruments) {
         this.venue = venue;
@@ -65,9 +66,16 @@ public final class Drift {
     }
 
     /** New margin rates count as a move that no estimate outlasts. */
-    public void onNewRates(Instrument perpetual) {
-        advance(perpetual, perpetual.referencePrice() * Arithmetic.MILLION, perpetual.referencePrice());
+    public void onNewRates() {
+        moves++;
+        partsForRates += LIMIT + 1;
+        venue.setDrift(lap(), lead() + LIMIT + 1);
         endLap();
+    }
+
+    /** A lap or a lead without those moves, which change nobody's equity. */
+    public long ofMarksAlone(long parts) {
+        return parts - partsForRates;
     }
 
     /** @param move in millionths of a price unit */

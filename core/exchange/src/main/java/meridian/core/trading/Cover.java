@@ -51,7 +51,7 @@ public final class Cover {
     }
 
     public long amount() {
-        long lead = moves == state.drift.moves() ? NEVER : state.drift.lead();
+        long lead = moves == state.drift.moves() ? NEVER : state.drift.ofMarksAlone(state.drift.lead());
         moves = state.drift.moves();
         for (int word = 0; word < words(); word++) {
             examineDue(word, lead);
@@ -60,7 +60,7 @@ public final class Cover {
     }
 
     void onTick() {
-        long lead = state.drift.lead() + FORESIGHT_PARTS;
+        long lead = state.drift.ofMarksAlone(state.drift.lead()) + FORESIGHT_PARTS;
         long mostVisits = state.visits + VISITS_PER_TICK;
         for (int left = words(); left > 0 && state.visits < mostVisits; left--) {
             examineDue(nextWord, lead);
@@ -138,7 +138,7 @@ public final class Cover {
                 parts = reach(exact);
                 deficit = Math.max(0, -exact.equity());
             }
-            limit = state.drift.lap() + parts;
+            limit = state.drift.ofMarksAlone(state.drift.lap()) + parts;
         }
         int place = places.of(id);
         limitsByPlace.setLong(place, limit);

@@ -120,11 +120,11 @@ final class Run {
                 index.startTimeline(startNanos);
                 monitor.startCounting(nanos -> timeline.isMeasured(nanos - startNanos));
                 faults.schedule(startNanos, startNanos + timeline.endNanos());
-                var auctions = AuctionSchedule.start(workload, operator, startNanos);
+                var openings = PhaseOpenings.start(workload, operator, startNanos);
                 long stolenBefore = HostSteal.millis();
                 load.perform(Step.RUN, startNanos, PATIENCE.plusNanos(10 * timeline.endNanos()));
                 long stolenMillis = HostSteal.millis() - stolenBefore;
-                auctions.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+                openings.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
                 List<FaultOutcome> outcomes = faults.outcomes();
                 if (declaredOutages.file() != null || outsideFaults != null) {
                     faults.awaitEveryReplica();

@@ -85,7 +85,7 @@ final class ChaosPlan {
         }
         faults.sort(Comparator.comparingDouble(Fault::atS));
         return new Workload(
-                "chaos-" + seed, seed, 200, 80, 12, 0.5, 4_000, 40, 0, 0, 0, 0, 0, 0, 0, Marks.NONE, phases, faults);
+                "chaos-" + seed, seed, 200, 80, 12, 0.5, 4_000, 40, 0, 0, 0, 0, 0, 0, 0, 0, Marks.NONE, phases, faults);
     }
 
     private Phase phase(double seconds, double rate, double priceMovePct, double slowReaderShare) {
@@ -108,7 +108,8 @@ final class ChaosPlan {
                 slowReaderShare,
                 0,
                 1.0,
-                null);
+                null,
+                0);
     }
 
     private void drawFault() {

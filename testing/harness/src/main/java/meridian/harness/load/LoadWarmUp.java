@@ -50,9 +50,28 @@ final class LoadWarmUp {
             0,
             0.3,
             1.0,
-            null);
+            null,
+            0);
     private static final Workload WORKLOAD = new Workload(
-            "rehearsal", 1, 500, 200, 20, 0.5, 10_000, 200, 0, 0, 0, 0, 4, 0, 0, Marks.NONE, List.of(PHASE), List.of());
+            "rehearsal",
+            1,
+            500,
+            200,
+            20,
+            0.5,
+            10_000,
+            200,
+            0,
+            0,
+            0,
+            0,
+            4,
+            0,
+            0,
+            0,
+            Marks.NONE,
+            List.of(PHASE),
+            List.of());
     private static final List<Step> STEPS =
             List.of(Step.CONNECT, Step.OPEN_POSITIONS, Step.FILL_BOOKS, Step.WATCH, Step.RUN, Step.AWAIT_OUTCOMES);
 

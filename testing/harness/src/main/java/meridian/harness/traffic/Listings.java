@@ -1,12 +1,18 @@
 package meridian.harness.traffic;
 
+import meridian.harness.workload.Phase;
 import meridian.harness.workload.Workload;
+import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The terms of a workload's instruments. Every limit is checked on every order, and valid traffic reaches none. */
-final class Listings {
+public final class Listings {
+    /** The busiest. */
+    static final int AMENDED_BOOK = 1;
+
     private static final long MAX_NOTIONAL = 900_000_000_000_000L;
     /** What the rules allow all perpetuals' open interest to be worth at their highest prices. */
     private static final long OPEN_INTEREST_BUDGET = 500_000_000_000_000_000L;
@@ -21,8 +27,15 @@ final class Listings {
 
     private final Market market;
     private final double highestPriceFactor;
+    /** A multiple of every tick that a book will have. */
+    private final long commonTick;
 
-    Listings(Workload workload) {
+    public Listings(Workload workload) {
+        commonTick = workload.phases().stream()
+                .mapToLong(Phase::tick)
+                .filter(tick -> tick > 0)
+                .distinct()
+                .reduce(Market.TICK, Math::multiplyExact);
         market = new Market(workload);
         highestPriceFactor = new Timeline(workload.phases()).highestPriceFactor();
     }
@@ -34,6 +47,7 @@ final class Listings {
         // Where the budget is tight, it is better spent on open interest than on prices that nobody sends.
         long headroom = Math.min(MOST_PRICE_HEADROOM, budget / AMPLE_OPEN_INTEREST / highestMid);
         long maxPrice = highestMid * Math.max(LEAST_PRICE_HEADROOM, headroom);
+        maxPrice += Math.floorMod(-maxPrice, commonTick);
         long maxOpenInterest = budget / maxPrice;
         listing.instrumentId((short) instrumentId)
                 .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
@@ -62,5 +76,23 @@ final class Listings {
                 .maxOpenInterest(maxOpenInterest)
                 .allowFewerFeeds(Flag.Yes)
                 .impactNotional(market.mid(instrumentId, 1) * IMPACT_LOTS * Market.LOT);
+    }
+
+    /** An amendment has a listing's terms in the same order, but for the reference price. */
+    public AmendInstrumentEncoder changeTick(AmendInstrumentEncoder terms, long tick) {
+        UnsafeBuffer listing = new UnsafeBuffer(new byte[ListInstrumentEncoder.BLOCK_LENGTH]);
+        describe(new ListInstrumentEncoder().wrap(listing, 0), AMENDED_BOOK);
+        int first = AmendInstrumentEncoder.tickSizeEncodingOffset();
+        int band = AmendInstrumentEncoder.bandBpsEncodingOffset();
+        terms.buffer()
+                .putBytes(
+                        terms.offset() + first, listing, ListInstrumentEncoder.tickSizeEncodingOffset(), band - first);
+        terms.buffer()
+                .putBytes(
+                        terms.offset() + band,
+                        listing,
+                        ListInstrumentEncoder.bandBpsEncodingOffset(),
+                        AmendInstrumentEncoder.BLOCK_LENGTH - band);
+        return terms.instrumentId((short) AMENDED_BOOK).tickSize(tick);
     }
 }

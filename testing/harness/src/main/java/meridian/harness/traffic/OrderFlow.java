@@ -8,6 +8,7 @@ import meridian.harness.workload.Mix;
 import meridian.harness.workload.Mix.Kind;
 import meridian.harness.workload.Phase;
 import meridian.harness.workload.Workload;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
@@ -28,6 +29,7 @@ public final class OrderFlow {
 
     private static final double QUANTITY_ONLY_REPLACE_SHARE = 1 / 3.0;
     private static final double OTHER_SELF_TRADE_RULE_SHARE = 0.1;
+    private static final double GOLDEN_RATIO = 0.618_033_988_749_895;
     private static final double YOUNG_SHARE = 0.85;
     private static final int YOUNG_ORDERS = 3;
     private static final int MAX_ORDER_LOTS = 80;
@@ -46,6 +48,7 @@ public final class OrderFlow {
     private final Odds openingOdds;
     private final int bookLevels;
     private final int makers;
+    private final double tagShare;
     private final double icebergShare;
     private final double tradedAwayShare;
     private long wantedOrders;
@@ -53,6 +56,7 @@ public final class OrderFlow {
     private double marketableShare;
     private double priceMovePct;
     private double priceFactor = 1;
+    private long amendedTick = Market.TICK;
     private long invalidSent;
     private Kind newestKind;
 
@@ -63,6 +67,7 @@ public final class OrderFlow {
         openingOdds = new Odds(workload, first, share);
         bookLevels = workload.bookLevels();
         makers = workload.makers();
+        tagShare = workload.tagShare();
         beliefs = new Beliefs(workload, sweepSize);
         crowding = new Crowding(workload, share);
         owners = new BookOwners(workload, share);
@@ -83,6 +88,7 @@ public final class OrderFlow {
         sweepSize.aimAt(phase.sweepLevels());
         marketableShare = phase.sweepLevels();
         priceMovePct = phase.priceMovePct();
+        amendedTick = phase.tick() == 0 ? amendedTick : phase.tick();
         crowding.gather(phase.crowd());
         holdBooksAt(owners.orders(phase) * phase.restingShare());
     }
@@ -164,7 +170,7 @@ public final class OrderFlow {
         }
         switch (kind) {
             case LIMIT -> passive(trader, clientOrderId, instrumentId, intended == kind ? anySide() : lastingSide(), 0);
-            case CANCEL -> cancel(trader.openOrders, clientOrderId);
+            case CANCEL -> cancel(trader, clientOrderId);
             case REPLACE -> replace(trader.openOrders, clientOrderId);
             case IOC, FOK, MARKET -> aggressive(trader, clientOrderId, instrumentId, kind);
             case MASS_CANCEL -> request.massCancel(clientOrderId, instrumentId);
@@ -221,6 +227,9 @@ public final class OrderFlow {
         if (random.nextDouble() < icebergShare && lots > 1) {
             order.displayQuantity(Math.max(1, lots / 4) * Market.LOT);
         }
+        if (isTagged(trader, clientOrderId)) {
+            request.extend().tag(tag(trader, clientOrderId));
+        }
         trader.openOrders.add(clientOrderId, instrumentId, side, price, lots);
         beliefs.opened();
     }
@@ -243,14 +252,29 @@ public final class OrderFlow {
         long trigger = passivePrice(instrumentId, side == Side.Buy ? Side.Sell : Side.Buy, 0);
         int lots = restingLots();
         request.order(clientOrderId, instrumentId, side, trigger, lots);
-        request.waitFor(TriggerKind.Stop, random.nextBoolean() ? TriggerSource.Mark : TriggerSource.LastTrade, trigger);
+        request.waitFor(TriggerKind.Stop, random.nextBoolean() ? TriggerSource.Mark : TriggerSource.LastTrade, trigger)
+                .tag(isTagged(trader, clientOrderId) ? tag(trader, clientOrderId) : "");
         trader.openOrders.add(clientOrderId, instrumentId, side, trigger, lots);
         beliefs.opened();
     }
 
-    private void cancel(OpenOrders orders, long clientOrderId) {
+    /** It draws nothing, so a cancel can tell, and seeds mean what they did without tags. */
+    private boolean isTagged(Trader trader, long orderRef) {
+        return tagShare > 0 && (orderRef + trader.number) * GOLDEN_RATIO % 1 < tagShare;
+    }
+
+    private static String tag(Trader trader, long orderRef) {
+        return trader.number + "-" + orderRef;
+    }
+
+    private void cancel(Trader trader, long clientOrderId) {
+        OpenOrders orders = trader.openOrders;
         int index = mostlyYoung(orders);
-        request.cancel(clientOrderId, orders.ref(index));
+        if (isTagged(trader, orders.ref(index))) {
+            request.cancelByTag(clientOrderId, tag(trader, orders.ref(index)));
+        } else {
+            request.cancel(clientOrderId, orders.ref(index));
+        }
         orders.removeAt(index);
         beliefs.closed();
     }
@@ -279,6 +303,12 @@ public final class OrderFlow {
         if (random.nextDouble() < OTHER_SELF_TRADE_RULE_SHARE) {
             order.selfTradeRule(random.nextBoolean() ? SelfTradeRule.CancelIncoming : SelfTradeRule.CancelBoth);
         }
+        if (isTagged(trader, clientOrderId)) {
+            ExtendedOrderEncoder tagged = request.extend().tag(tag(trader, clientOrderId));
+            if (kind == Kind.MARKET && side == Side.Buy && !market.isPerpetual(instrumentId)) {
+                tagged.quantity(0).quoteAmount(market.mid(instrumentId, priceFactor) * (lots + 1) * Market.LOT);
+            }
+        }
         trader.sentAggressor(clientOrderId);
     }
 
@@ -302,7 +332,9 @@ public final class OrderFlow {
 
     private long price(int instrumentId, Side side, int ticksFromMid) {
         long offset = (side == Side.Buy ? -ticksFromMid : ticksFromMid) * Market.TICK;
-        return Math.max(Market.TICK, market.mid(instrumentId, priceFactor) + offset);
+        long price = Math.max(Market.TICK, market.mid(instrumentId, priceFactor) + offset);
+        boolean amended = instrumentId == Listings.AMENDED_BOOK && amendedTick != Market.TICK;
+        return amended ? Math.max(1, (price + random.nextLong(Market.TICK)) / amendedTick) * amendedTick : price;
     }
 
     private Side anySide() {

@@ -2,6 +2,7 @@ package meridian.harness.traffic;
 
 import meridian.protocol.Envelope;
 import meridian.protocol.Quotes;
+import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
@@ -26,6 +27,7 @@ public final class Requests {
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
     private final ExtendedOrderEncoder extended = new ExtendedOrderEncoder();
     private final CancelOrderEncoder cancel = new CancelOrderEncoder();
+    private final CancelAccountOrderEncoder cancelByTag = new CancelAccountOrderEncoder();
     private final ReplaceOrderEncoder replace = new ReplaceOrderEncoder();
     private final MassCancelEncoder massCancel = new MassCancelEncoder();
     private final MassQuoteEncoder quote = new MassQuoteEncoder();
@@ -57,13 +59,26 @@ public final class Requests {
     }
 
     /** Makes a stop of the order that was written last. */
-    void waitFor(TriggerKind kind, TriggerSource source, long triggerPrice) {
+    ExtendedOrderEncoder waitFor(TriggerKind kind, TriggerSource source, long triggerPrice) {
+        return extend().triggerKind(kind).triggerSource(source).triggerPrice(triggerPrice);
+    }
+
+    void cancelByTag(long clientOrderId, String tag) {
+        blockLength = CancelAccountOrderEncoder.BLOCK_LENGTH;
+        cancelByTag
+                .wrapAndApplyHeader(buffer, 0, header)
+                .clientOrderId(clientOrderId)
+                .orderRef(0)
+                .sessionId(0)
+                .tag(tag)
+                .instrumentId((short) 0);
+    }
+
+    /** Makes an {@code ExtendedOrder} of the order that was written last. */
+    ExtendedOrderEncoder extend() {
         buffer.setMemory(length(), ExtendedOrderEncoder.BLOCK_LENGTH - blockLength, (byte) 0);
         blockLength = ExtendedOrderEncoder.BLOCK_LENGTH;
-        extended.wrapAndApplyHeader(buffer, 0, header)
-                .triggerKind(kind)
-                .triggerSource(source)
-                .triggerPrice(triggerPrice);
+        return extended.wrapAndApplyHeader(buffer, 0, header);
     }
 
     void cancel(long clientOrderId, long orderRef) {

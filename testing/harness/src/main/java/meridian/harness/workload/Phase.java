@@ -21,7 +21,8 @@ public record Phase(
         double slowReaderShare,
         double makerShare,
         Double restingShare,
-        Crowd crowd) {
+        Crowd crowd,
+        long tick) {
 
     public enum Arrivals {
         POISSON,
@@ -39,6 +40,7 @@ public record Phase(
                 arrivals == Arrivals.POISSON || burstPeriodMs > 0 && burstMs >= 0 && burstMs <= burstPeriodMs,
                 "bursts need burst_period_ms above 0 and burst_ms no longer than that");
         require(instrumentZipf >= 0 && sessionZipf >= 0, "instrument_zipf and session_zipf cannot be negative");
+        require(tick >= 0, "tick cannot be negative");
         require(mix != null, "mix is missing");
         require(sweepLevels >= 0, "sweep_levels cannot be negative");
         require(priceMovePct > -100, "price_move_pct must be above -100");

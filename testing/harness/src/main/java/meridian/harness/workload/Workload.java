@@ -22,6 +22,7 @@ public record Workload(
         int makers,
         int offlinePositions,
         double leveragedShare,
+        double tagShare,
         @JsonProperty("pass") Marks marks,
         @JsonProperty("phase") List<Phase> phases,
         @JsonProperty("fault") List<Fault> faults) {
@@ -57,6 +58,7 @@ public record Workload(
                 "offline_positions must be from 0 to " + places
                         + ": they need perpetuals, and pairs of accounts beyond those of the sessions");
         require(leveragedShare >= 0 && leveragedShare <= 1, "leveraged_share must be from 0 to 1");
+        require(tagShare >= 0 && tagShare <= 1, "tag_share must be from 0 to 1");
         marks = marks == null ? Marks.NONE : marks;
         faults = faults == null ? List.of() : faults;
     }

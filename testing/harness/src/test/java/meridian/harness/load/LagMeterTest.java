@@ -32,7 +32,8 @@ class LagMeterTest {
                 0,
                 0,
                 null,
-                null);
+                null,
+                0);
         LagMeter meter = new LagMeter(NodeRole.DROPCOPY, new Timeline(List.of(phase)));
         meter.startTimeline(0);
         meter.onArrival(SECOND, 3 * SECOND);

@@ -112,6 +112,7 @@ class StopwatchTest {
                 0,
                 0,
                 null,
-                null);
+                null,
+                0);
     }
 }
