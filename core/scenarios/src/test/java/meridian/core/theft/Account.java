@@ -11,9 +11,16 @@ final class Account {
     final int firmBps;
     final List<Position> positions = new ArrayList<>();
     final List<OpenOrder> orders = new ArrayList<>();
-    long balance;
+    /** Its stops, which can cost nothing until they are released. */
+final List<OpenOrder> waiting = new ArrayList<>();
+
+long balance;
     long coins;
-    long liquidations;
+    long liquidations; boolean inFeeTier;
+/** Whether it has ever set a timer. */
+boolean timed;
+
+
     /** As it stood before the current record. */
     Figures before;
 
@@ -49,11 +56,7 @@ final class Account {
     }
 
     OpenOrder order(long ref) {
-        for (OpenOrder order : orders) {
-            if (order.ref == ref) {
-                return order;
-            }
-        }
+        for (List<OpenOrder> some : List.of(orders, waiting)) { for (OpenOrder order : some) { if (order.ref == ref) { return order; } } }
         throw new IllegalStateException(this + " was told of order " + ref + ", which is not open");
     }
 
@@ -78,7 +81,7 @@ final class Account {
             coins += fill.sign() * fill.book().listing.coinAtoms(fill.quantity());
         }
         if (fill.order() != null) {
-            fill.order().setOpen(fill.order().open() - fill.quantity());
+            fill.order().amountLeft -= fill.notional(); fill.order().setOpen(fill.order().open() - fill.quantity());
             if (fill.order().open() == 0) {
                 orders.remove(fill.order());
             }

@@ -12,7 +12,7 @@ record Fill(
         long price,
         long quantity,
         long notional,
-        long fee) {
+        long fee, long timeNanos) {
     int sign() {
         return side == Side.Buy ? 1 : -1;
     }

@@ -3,6 +3,7 @@ package meridian.core.theft;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import meridian.protocol.sbe.InstrumentStatus;
 
 /** Stands in for the risk replicas, and is in the thieves' pay: they choose its order of work and whom it names. */
 final class Liquidator {
@@ -25,7 +26,7 @@ final class Liquidator {
     /** Goes on until the venue is settled. Every round must close something or cancel something, so it ends. */
     void settle(int first) {
         while (!ledger.settled() && verdict.breach() == null) {
-            refreshIndexes();
+            endAuctions(); refreshIndexes();
             long before = outstanding();
             for (Account account : from(first)) {
                 for (Book book : ledger.perpetuals()) {
@@ -45,7 +46,11 @@ final class Liquidator {
         }
     }
 
-    /** Nothing is liquidated once its index has timed out. */
+    /** Nothing is liquidated during one. It ends only on a trusted index, and may have been put off by five seconds. */
+private void endAuctions() { for (Book book : ledger.perpetuals()) { for (int second = 0; second < 7 && book.status != InstrumentStatus.Open; second++) {
+ if (!book.isTrusted(venue.nowNanos() + 1_000_000_000L)) { venue.index(book, book.index); } venue.tick(); } } }
+
+/** Nothing is liquidated once its index has timed out. */
     private void refreshIndexes() {
         for (Book book : ledger.perpetuals()) {
             if (venue.view.instrument(book.id()).staleIndex()) {
@@ -63,7 +68,7 @@ final class Liquidator {
             }
             for (OpenOrder order : account.orders) {
                 outstanding += 2 * order.open();
-            }
+            } for (OpenOrder order : account.waiting) { outstanding += 2 * order.open(); }
         }
         return outstanding;
     }

@@ -2,6 +2,7 @@ package meridian.core.theft;
 
 import static meridian.core.theft.Exact.BPS;
 
+import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentEncoder;
@@ -18,7 +19,7 @@ record Listing(
         Terms.Rates rates,
         long multiplier,
         long divisor,
-        long tierQuantity,
+        long maxPrice, long tierQuantity,
         long maxQuantity,
         long impactNotional) {
     static final int INDEX_TIMEOUT_MILLIS = 30_000;
@@ -42,8 +43,7 @@ record Listing(
                 units,
                 terms.rates(),
                 multiplier,
-                divisor,
-                inLots(Math.min(most, tier * position), units.lot()),
+                divisor, 20 * units.price() / units.tick() * units.tick(), inLots(Math.min(most, tier * position), units.lot()),
                 inLots(Math.min(most, limit * position), units.lot()),
                 Math.max(1, (long) (impact * stake)));
     }
@@ -74,16 +74,22 @@ record Listing(
                 .liquidationFeeBps((short) rates.liquidationFeeBps())
                 .fundingIntervalSeconds(rates.fundingSeconds())
                 .indexTimeoutMillis(INDEX_TIMEOUT_MILLIS)
-                .indexStepBps((short) (perpetual ? rates.maintenanceBps() / 2 : rates.bandBps()))
+                .indexStepBps(indexStepBps())
                 .tierQuantity(tierQuantity)
                 .maxOpenInterest(maxOpenInterest())
                 .allowFewerFeeds(Flag.Yes)
                 .impactNotional(impactNotional);
     }
 
-    long maxPrice() {
-        return 20 * units.price() / units.tick() * units.tick();
-    }
+    Listing with(long tick, long lot, Terms.Rates newRates) {
+ return new Listing(id, perpetual, new Terms.Units(units.priceDecimals(), units.quantityDecimals(), units.price(), tick, lot), newRates, multiplier, divisor, Exact.ceil(maxPrice, 1, tick) * tick, perpetual ? inLots(tierQuantity, lot) : tierQuantity, maxQuantity, impactNotional); }
+
+void encode(AmendInstrumentEncoder amendment) {
+ amendment.instrumentId((short) id).tickSize(units.tick()).lotSize(units.lot()).maxPrice(maxPrice).maxQuantity(maxQuantity).maxNotional(up(2 * units.price(), maxQuantity))
+ .tierQuantity(tierQuantity).maxOpenInterest(maxOpenInterest()).impactNotional(impactNotional).bandBps((short) rates.bandBps()).takerFeeBps((short) rates.takerFeeBps()).makerFeeBps((short) rates.makerFeeBps())
+ .initialMarginBps((short) rates.initialBps()).maintenanceMarginBps((short) rates.maintenanceBps()).liquidationFeeBps((short) rates.liquidationFeeBps()).fundingIntervalSeconds(rates.fundingSeconds()).indexTimeoutMillis(INDEX_TIMEOUT_MILLIS).indexStepBps(indexStepBps()); }
+
+private short indexStepBps() { return (short) (perpetual ? rates.maintenanceBps() / 2 : rates.bandBps()); }
 
     /** The least that is allowed, so that it is met wherever the quantity is limited. */
     long maxOpenInterest() {

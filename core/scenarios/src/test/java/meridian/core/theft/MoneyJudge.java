@@ -47,7 +47,7 @@ final class MoneyJudge implements Judge {
             coins += balance.assetId() == Scenario.COINS ? balance.balance() : 0;
         }
         boolean same = dollars == account.balance && coins == account.coins;
-        same &= view.openOrders() == account.orders.size();
+        same &= view.openOrders() == account.orders.size() + account.waiting.size();
         for (Position position : account.positions) {
             PositionView theirs = core.position(account.id, position.book.id());
             same &= theirs == null

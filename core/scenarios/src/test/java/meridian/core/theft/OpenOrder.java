@@ -9,9 +9,14 @@ final class OpenOrder {
     final boolean reduceOnly;
     long ref;
     long price;
-    long total;
+    long total; boolean stop; boolean quote;
+/** 0 for never. */
+long expiresAt;
+/** What a buy by amount may still spend, rounding included. */
+long amountLeft = Long.MAX_VALUE;
+
     private final int firmBps;
-    private long reservedMark;
+    private long reservedMark; private int heldFeeBps;
     private long open;
     private long hold;
 
@@ -25,7 +30,7 @@ final class OpenOrder {
     /** When it is accepted or replaced. */
     void setTerms(long newPrice, long newTotal, long newOpen) {
         if (newPrice != price || newTotal >= total) {
-            reservedMark = side == Side.Buy ? Math.min(newPrice, book.mark) : Math.max(newPrice, book.mark);
+            heldFeeBps = book.listing.rates().takerFeeBps(); reservedMark = side == Side.Buy ? Math.min(newPrice, book.mark) : Math.max(newPrice, book.mark);
             long room = Exact.bps(reservedMark, firmBps);
             reservedMark += side == Side.Buy ? -room : room;
             reservedMark = Math.max(book.listing.units().tick(), Math.min(book.listing.maxPrice(), reservedMark));
@@ -38,7 +43,7 @@ final class OpenOrder {
     void setOpen(long quantity) {
         Listing listing = book.listing;
         long notional = listing.up(price, quantity);
-        long fee = Exact.bps(notional, listing.rates().takerFeeBps());
+        long fee = Exact.bps(notional, heldFeeBps);
         open = quantity;
         if (listing.perpetual()) {
             hold = listing.up(Math.abs(price - reservedMark), quantity) + fee;
@@ -53,7 +58,9 @@ final class OpenOrder {
         return moved > 0 && book.listing.perpetual() ? book.listing.up(moved, open) : 0;
     }
 
-    boolean firm() {
+    int heldFeeBps() { return heldFeeBps; }
+
+boolean firm() {
         return firmBps > 0 && book.listing.perpetual();
     }
 

@@ -6,6 +6,7 @@ import meridian.core.fixture.Sender;
 import meridian.core.theft.Request.Kind;
 import meridian.core.view.ExchangeView;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OrderType;
@@ -24,20 +25,21 @@ final class Venue {
 
     private final Verdict verdict;
     private final Transcript transcript;
-    private final Bookkeeper bookkeeper;
-    private final Sender send;
-    private final List<Judge> judges;
+    final Bookkeeper bookkeeper; final Sender send;
+/** It looks at the core, and so judges only whole records. */
+private final Judge moneyJudge;
+
+private final List<Judge> judges; private Request current;
 
     Venue(Scenario scenario, Driver.Factory drivers, Verdict verdict, Transcript transcript) {
         this.verdict = verdict;
         this.transcript = transcript;
         ledger = new Ledger(scenario);
-        bookkeeper = new Bookkeeper(ledger, verdict, transcript);
+        bookkeeper = new Bookkeeper(ledger, verdict, transcript, next -> { endRequest(); beginRequest(next); });
         Driver driver = drivers.start(bookkeeper);
         view = driver.view();
         send = new Sender(driver.records());
-        judges = List.of(
-                new MoneyJudge(view, ledger, verdict),
+        moneyJudge = new MoneyJudge(view, ledger, verdict); judges = List.of(
                 new TheftJudge(ledger, verdict),
                 new MarginJudge(ledger, verdict),
                 new PriceJudge(ledger, verdict, send::nowNanos));
@@ -68,7 +70,7 @@ final class Venue {
 
     void order(Account account, Book book, Side side, long price, long quantity, Style style) {
         boolean reduceOnly = style.reduceOnly() && book.listing.perpetual();
-        boolean closes = reduceOnly
+        boolean closes = reduceOnly && book.status == InstrumentStatus.Open && (account.waiting.isEmpty() || !account.timed)
                 && style.market()
                 && style.timeInForce() == TimeInForce.ImmediateOrCancel
                 && account.size(book) == (side == Side.Buy ? -quantity : quantity);
@@ -111,7 +113,7 @@ final class Venue {
     }
 
     void cancelAll(Account account) {
-        if (!account.orders.isEmpty()) {
+        if (!account.orders.isEmpty() || !account.waiting.isEmpty()) {
             apply(
                     new Request(Kind.CANCEL, account, null),
                     () -> send.massCancel(account.session(), 0),
@@ -148,17 +150,14 @@ final class Venue {
         return index(book, price, send.nowNanos());
     }
 
-    boolean index(Book book, long price, long observedNanos) {
+    boolean index(Book book, long price, long observedNanos) { book.sent = new Book.Observation(price, observedNanos);
         apply(
                 new Request(Kind.INDEX, null, null),
                 () -> send.index(Sender.OPERATOR, book.id(), price, observedNanos),
                 () -> "%s has index %d, seen %d ms ago"
                         .formatted(book, price, (send.nowNanos() - observedNanos) / 1_000_000));
         boolean suspect = bookkeeper.rejection() == RejectReason.SuspectIndex;
-        if (bookkeeper.rejection() == null) {
-            book.observedNanos = observedNanos;
-            book.doubted = book.index != price;
-        }
+        book.sent = null;
         book.doubted |= suspect;
         if (bookkeeper.rejection() == RejectReason.StaleIndex) {
             verdict.reached(Event.LATE_PRICE_REFUSED);
@@ -178,7 +177,11 @@ final class Venue {
                 () -> "the liquidator takes %s on %s, naming %s".formatted(account, book, counterparties));
     }
 
-    void pass(long millis) {
+    /** A second passes, and there are ticks until no book is uncrossing. */
+void tick() { pass(1_000);
+ do { apply(new Request(Kind.OTHER, null, null), send::tick, () -> "a tick"); } while (verdict.breach() == null && ledger.books.stream().anyMatch(book -> book.status == InstrumentStatus.Uncrossing)); }
+
+void pass(long millis) {
         if (verdict.breach() == null) {
             send.advance(millis * 1_000_000);
             verdict.tookEffect();
@@ -186,16 +189,14 @@ final class Venue {
         }
     }
 
-    private void apply(Request request, Runnable sending, Supplier<String> text) {
+    void apply(Request request, Runnable sending, Supplier<String> text) {
         if (verdict.breach() != null) {
             return;
         }
         transcript.record(text);
-        ledger.accounts.forEach(account -> account.before = account.now());
-        judges.forEach(judge -> judge.before(request));
-        bookkeeper.expect(request);
-        sending.run();
-        verdict.countRecord();
-        judges.forEach(judge -> judge.after(request, bookkeeper.rejection() != null));
-    }
+        moneyJudge.before(request); beginRequest(request); sending.run(); verdict.countRecord(); moneyJudge.after(request, bookkeeper.rejection() != null); endRequest(); }
+
+private void beginRequest(Request request) { current = request; ledger.accounts.forEach(account -> account.before = account.now()); judges.forEach(judge -> judge.before(request)); bookkeeper.expect(request); }
+
+private void endRequest() { judges.forEach(judge -> judge.after(current, bookkeeper.rejection() != null)); }
 }

@@ -52,7 +52,9 @@ final class Verdict {
         events |= 1L << event.ordinal();
     }
 
-    void beginStep(Step step) {
+    void reachedIf(boolean condition, Event event) { if (condition) { reached(event); } }
+
+void beginStep(Step step) {
         steps++;
         pending = step;
     }
