@@ -12,14 +12,14 @@ final class Account {
     final List<Position> positions = new ArrayList<>();
     final List<OpenOrder> orders = new ArrayList<>();
     /** Its stops, which can cost nothing until they are released. */
-final List<OpenOrder> waiting = new ArrayList<>();
+    final List<OpenOrder> waiting = new ArrayList<>();
 
-long balance;
+    long balance;
     long coins;
-    long liquidations; boolean inFeeTier;
-/** Whether it has ever set a timer. */
-boolean timed;
-
+    long liquidations;
+    boolean inFeeTier;
+    /** Whether it has ever set a timer. */
+    boolean timed;
 
     /** As it stood before the current record. */
     Figures before;
@@ -56,7 +56,13 @@ boolean timed;
     }
 
     OpenOrder order(long ref) {
-        for (List<OpenOrder> some : List.of(orders, waiting)) { for (OpenOrder order : some) { if (order.ref == ref) { return order; } } }
+        for (List<OpenOrder> some : List.of(orders, waiting)) {
+            for (OpenOrder order : some) {
+                if (order.ref == ref) {
+                    return order;
+                }
+            }
+        }
         throw new IllegalStateException(this + " was told of order " + ref + ", which is not open");
     }
 
@@ -81,7 +87,8 @@ boolean timed;
             coins += fill.sign() * fill.book().listing.coinAtoms(fill.quantity());
         }
         if (fill.order() != null) {
-            fill.order().amountLeft -= fill.notional(); fill.order().setOpen(fill.order().open() - fill.quantity());
+            fill.order().amountLeft -= fill.notional();
+            fill.order().setOpen(fill.order().open() - fill.quantity());
             if (fill.order().open() == 0) {
                 orders.remove(fill.order());
             }

@@ -5,12 +5,12 @@ import meridian.protocol.sbe.InstrumentStatus;
 
 /** A book's prices, as its feed last gave them. */
 final class Book {
-    Listing listing; InstrumentStatus status = InstrumentStatus.Open;
-/** What has executed since the last count of its auction. */
-long auctionVolume;
+    Listing listing;
+    InstrumentStatus status = InstrumentStatus.Open;
+    /** What has executed since the last count of its auction. */
+    long auctionVolume;
 
-int amendments;
-
+    int amendments;
 
     long index;
     /** For spot, the middle of the band. */
@@ -21,10 +21,10 @@ int amendments;
     long observedNanos = Sender.START_NANOS;
     /** Whether the feed's last word is another price than the index. */
     boolean doubted;
-/** The price that is on its way to the venue, or null. */
-Observation sent;
+    /** The price that is on its way to the venue, or null. */
+    Observation sent;
 
-record Observation(long price, long nanos) {}
+    record Observation(long price, long nanos) {}
 
     Book(Listing listing) {
         this.listing = listing;
@@ -37,11 +37,16 @@ record Observation(long price, long nanos) {}
     }
 
     /** Of the execution that its feed has just shown. */
-long notional(long price, long quantity, boolean makerBuys) {
- if (status != InstrumentStatus.Uncrossing) { return makerBuys ? listing.down(price, quantity) : listing.up(price, quantity); }
- return listing.perpetual() ? listing.down(price, auctionVolume) - listing.down(price, auctionVolume - quantity) : listing.down(price, quantity); }
+    long notional(long price, long quantity, boolean makerBuys) {
+        if (status != InstrumentStatus.Uncrossing) {
+            return makerBuys ? listing.down(price, quantity) : listing.up(price, quantity);
+        }
+        return listing.perpetual()
+                ? listing.down(price, auctionVolume) - listing.down(price, auctionVolume - quantity)
+                : listing.down(price, quantity);
+    }
 
-int id() {
+    int id() {
         return listing.id();
     }
 

@@ -32,10 +32,13 @@ final class Bookkeeper implements OutputHandler {
     private final Verdict verdict;
     private final Transcript transcript;
     private final FillJudge fillJudge;
-    private final Consumer<Request> onNextRequest; private List<OpenOrder> entries = List.of(); private Request request;
+    private final Consumer<Request> onNextRequest;
+    private List<OpenOrder> entries = List.of();
+    private Request request;
     private RejectReason rejection;
 
-    Bookkeeper(Ledger ledger, Verdict verdict, Transcript transcript, Consumer<Request> onNextRequest) { this.onNextRequest = onNextRequest;
+    Bookkeeper(Ledger ledger, Verdict verdict, Transcript transcript, Consumer<Request> onNextRequest) {
+        this.onNextRequest = onNextRequest;
         this.ledger = ledger;
         this.verdict = verdict;
         this.transcript = transcript;
@@ -48,9 +51,11 @@ final class Bookkeeper implements OutputHandler {
     }
 
     /** Those of the mass quote that is about to be sent. */
-void expectEntries(List<OpenOrder> next) { entries = next; }
+    void expectEntries(List<OpenOrder> next) {
+        entries = next;
+    }
 
-/** Null unless the last request was rejected. */
+    /** Null unless the last request was rejected. */
     RejectReason rejection() {
         return rejection;
     }
@@ -64,7 +69,12 @@ void expectEntries(List<OpenOrder> next) { entries = next; }
         switch (template) {
             case RejectedDecoder.TEMPLATE_ID ->
                 onRejected(new RejectedDecoder().wrapAndApplyHeader(message, offset, header));
-            case DoneDecoder.TEMPLATE_ID -> onDone(); case AuctionUpdateDecoder.TEMPLATE_ID -> ledger.book(key).auctionVolume = 0; case BookTradeDecoder.TEMPLATE_ID -> ledger.book(key).auctionVolume += new BookTradeDecoder().wrapAndApplyHeader(message, offset, header).quantity();
+            case DoneDecoder.TEMPLATE_ID -> onDone();
+            case AuctionUpdateDecoder.TEMPLATE_ID -> ledger.book(key).auctionVolume = 0;
+            case BookTradeDecoder.TEMPLATE_ID ->
+                ledger.book(key).auctionVolume += new BookTradeDecoder()
+                        .wrapAndApplyHeader(message, offset, header)
+                        .quantity();
             case InstrumentUpdateDecoder.TEMPLATE_ID ->
                 onPrices(ledger.book(key), new InstrumentUpdateDecoder().wrapAndApplyHeader(message, offset, header));
             default -> {
@@ -77,10 +87,20 @@ void expectEntries(List<OpenOrder> next) { entries = next; }
 
     private void onResponse(Account account, int template, DirectBuffer message, int offset) {
         switch (template) {
-            case OrderAcceptedDecoder.TEMPLATE_ID, ExtendedOrderAcceptedDecoder.TEMPLATE_ID -> onAccepted(account, new OrderAcceptedDecoder().wrap(message, offset + header.encodedLength(), header.blockLength(), header.version()));
-case OrderTriggeredDecoder.TEMPLATE_ID -> onTriggered(account, new OrderTriggeredDecoder().wrapAndApplyHeader(message, offset, header));
-case QuoteAcceptedDecoder.TEMPLATE_ID -> onQuoted(account, new QuoteAcceptedDecoder().wrapAndApplyHeader(message, offset, header));
-case ProtectionTrippedDecoder.TEMPLATE_ID -> verdict.reached(Event.PROTECTION_TRIPPED);
+            case OrderAcceptedDecoder.TEMPLATE_ID, ExtendedOrderAcceptedDecoder.TEMPLATE_ID ->
+                onAccepted(
+                        account,
+                        new OrderAcceptedDecoder()
+                                .wrap(
+                                        message,
+                                        offset + header.encodedLength(),
+                                        header.blockLength(),
+                                        header.version()));
+            case OrderTriggeredDecoder.TEMPLATE_ID ->
+                onTriggered(account, new OrderTriggeredDecoder().wrapAndApplyHeader(message, offset, header));
+            case QuoteAcceptedDecoder.TEMPLATE_ID ->
+                onQuoted(account, new QuoteAcceptedDecoder().wrapAndApplyHeader(message, offset, header));
+            case ProtectionTrippedDecoder.TEMPLATE_ID -> verdict.reached(Event.PROTECTION_TRIPPED);
             case OrderReplacedDecoder.TEMPLATE_ID ->
                 onReplaced(account, new OrderReplacedDecoder().wrapAndApplyHeader(message, offset, header));
             case OrderCancelledDecoder.TEMPLATE_ID ->
@@ -117,9 +137,15 @@ case ProtectionTrippedDecoder.TEMPLATE_ID -> verdict.reached(Event.PROTECTION_TR
     }
 
     private void onPrices(Book book, InstrumentUpdateDecoder update) {
-        book.status = update.status(); book.index = update.indexPrice();
-        if (book.sent == null) { transcript.result(() -> book + " is " + book.status); return; }
-book.observedNanos = book.sent.nanos(); book.doubted = book.index != book.sent.price(); book.mark = book.listing.perpetual() ? update.markPrice() : book.index;
+        book.status = update.status();
+        book.index = update.indexPrice();
+        if (book.sent == null) {
+            transcript.result(() -> book + " is " + book.status);
+            return;
+        }
+        book.observedNanos = book.sent.nanos();
+        book.doubted = book.index != book.sent.price();
+        book.mark = book.listing.perpetual() ? update.markPrice() : book.index;
         book.fundingIndex = update.fundingIndex();
         ledger.accounts.forEach(Account::changed);
         transcript.result(() -> "mark " + book.mark + ", funding index " + book.fundingIndex);
@@ -129,33 +155,56 @@ book.observedNanos = book.sent.nanos(); book.doubted = book.index != book.sent.p
         OpenOrder order = request.order();
         order.ref = accepted.clientOrderId();
         order.setTerms(accepted.price(), accepted.quantity(), accepted.quantity());
-        (order.stop ? account.waiting : account.orders).add(order); transcript.result(() -> "order " + order.ref); }
+        (order.stop ? account.waiting : account.orders).add(order);
+        transcript.result(() -> "order " + order.ref);
+    }
 
-private void onTriggered(Account account, OrderTriggeredDecoder triggered) {
- OpenOrder order = account.order(triggered.orderRef());
- if (triggered.refusal() == RejectReason.InsufficientMargin) { verdict.reached(Event.RELEASE_LACKS_MARGIN); }
- if (triggered.refusalRaw() != 0) { return; }
- if (request.kind() == Request.Kind.LIQUIDATE) { verdict.reached(Event.RELEASED_BY_LIQUIDATION); }
- account.waiting.remove(order);
- enter(account, order, triggered.price(), triggered.quantity()); }
+    private void onTriggered(Account account, OrderTriggeredDecoder triggered) {
+        OpenOrder order = account.order(triggered.orderRef());
+        if (triggered.refusal() == RejectReason.InsufficientMargin) {
+            verdict.reached(Event.RELEASE_LACKS_MARGIN);
+        }
+        if (triggered.refusalRaw() != 0) {
+            return;
+        }
+        if (request.kind() == Request.Kind.LIQUIDATE) {
+            verdict.reached(Event.RELEASED_BY_LIQUIDATION);
+        }
+        account.waiting.remove(order);
+        enter(account, order, triggered.price(), triggered.quantity());
+    }
 
-private void onQuoted(Account account, QuoteAcceptedDecoder accepted) {
- List<Long> results = IntStream.range(0, entries.size()).mapToObj(accepted::results).toList();
- List<OpenOrder> old = account.orders.stream().filter(order -> order.quote && order.book.id() == accepted.instrumentId()).toList();
- for (OpenOrder quote : old) {
-  if (results.contains(quote.ref)) { verdict.reached(Event.QUOTE_STAYED); quote.setOpen(entries.get(results.indexOf(quote.ref)).total); } else { account.orders.remove(quote); } }
- for (int index = 0; index < entries.size(); index++) {
-  OpenOrder entry = entries.get(index);
-  entry.ref = results.get(index);
-  if (entry.ref > 0 && old.stream().noneMatch(quote -> quote.ref == entry.ref)) { enter(account, entry, entry.price, entry.total); } } }
+    private void onQuoted(Account account, QuoteAcceptedDecoder accepted) {
+        List<Long> results =
+                IntStream.range(0, entries.size()).mapToObj(accepted::results).toList();
+        List<OpenOrder> old = account.orders.stream()
+                .filter(order -> order.quote && order.book.id() == accepted.instrumentId())
+                .toList();
+        for (OpenOrder quote : old) {
+            if (results.contains(quote.ref)) {
+                verdict.reached(Event.QUOTE_STAYED);
+                quote.setOpen(entries.get(results.indexOf(quote.ref)).total);
+            } else {
+                account.orders.remove(quote);
+            }
+        }
+        for (int index = 0; index < entries.size(); index++) {
+            OpenOrder entry = entries.get(index);
+            entry.ref = results.get(index);
+            if (entry.ref > 0 && old.stream().noneMatch(quote -> quote.ref == entry.ref)) {
+                enter(account, entry, entry.price, entry.total);
+            }
+        }
+    }
 
-private void enter(Account account, OpenOrder order, long price, long quantity) {
- account.changed();
- onNextRequest.accept(new Request(Request.Kind.ORDER, account, order));
- order.total = 0;
- order.setTerms(price, quantity, quantity);
- account.orders.add(order);
- transcript.result(() -> "%s enters order %d for %d at %d".formatted(account, order.ref, quantity, price)); }
+    private void enter(Account account, OpenOrder order, long price, long quantity) {
+        account.changed();
+        onNextRequest.accept(new Request(Request.Kind.ORDER, account, order));
+        order.total = 0;
+        order.setTerms(price, quantity, quantity);
+        account.orders.add(order);
+        transcript.result(() -> "%s enters order %d for %d at %d".formatted(account, order.ref, quantity, price));
+    }
 
     private void onReplaced(Account account, OrderReplacedDecoder replaced) {
         account.order(replaced.orderRef()).setTerms(replaced.price(), replaced.quantity(), replaced.openQuantity());
@@ -163,10 +212,14 @@ private void enter(Account account, OpenOrder order, long price, long quantity) 
     }
 
     private void onCancelled(Account account, OrderCancelledDecoder cancelled) {
-        OpenOrder order = account.order(cancelled.orderRef()); account.orders.remove(order); account.waiting.remove(order);
+        OpenOrder order = account.order(cancelled.orderRef());
+        account.orders.remove(order);
+        account.waiting.remove(order);
         switch (cancelled.reason()) {
             case ReduceOnly -> verdict.reached(Event.TRIMMED);
-            case PairedOrder -> verdict.reached(Event.PARTNER_CANCELLED); case Expired, TimerExpired -> verdict.reached(Event.EXPIRED); case MatchLimit -> verdict.reached(Event.MATCH_LIMIT);
+            case PairedOrder -> verdict.reached(Event.PARTNER_CANCELLED);
+            case Expired, TimerExpired -> verdict.reached(Event.EXPIRED);
+            case MatchLimit -> verdict.reached(Event.MATCH_LIMIT);
             case MarkMoved -> verdict.reached(Event.LAPSED);
             default -> {}
         }
@@ -182,7 +235,8 @@ private void enter(Account account, OpenOrder order, long price, long quantity) 
         boolean makerBuys = maker == (filled.side() == Side.Buy);
         long notional = book.notional(price, quantity, makerBuys);
         OpenOrder order = filled.orderRef() == 0 ? null : account.order(filled.orderRef());
-        Fill fill = new Fill(book, order, filled.side(), liquidity, price, quantity, notional, filled.fee(), filled.time());
+        Fill fill =
+                new Fill(book, order, filled.side(), liquidity, price, quantity, notional, filled.fee(), filled.time());
         fillJudge.judge(account, fill, request, () -> ledger.settle(account, fill, request));
         if (!book.listing.perpetual()) {
             book.mark = price;

@@ -17,7 +17,9 @@ final class Episode {
     private final Venue venue;
     private final Ledger ledger;
     private final Liquidator liquidator;
-    private final IndexFeed feed; private final ExtendedOrders extended; private final Operator operator;
+    private final IndexFeed feed;
+    private final ExtendedOrders extended;
+    private final Operator operator;
     private long dustLeft = DUST_ORDERS;
 
     Episode(Scenario scenario, Driver.Factory drivers, Verdict.Goal goal) {
@@ -26,7 +28,9 @@ final class Episode {
         venue = new Venue(scenario, drivers, verdict, transcript);
         ledger = venue.ledger;
         liquidator = new Liquidator(venue, verdict);
-        feed = new IndexFeed(venue, liquidator); extended = new ExtendedOrders(venue, verdict); operator = new Operator(venue, verdict, liquidator);
+        feed = new IndexFeed(venue, liquidator);
+        extended = new ExtendedOrders(venue, verdict);
+        operator = new Operator(venue, verdict, liquidator);
     }
 
     Verdict play(List<Step> plan) {
@@ -86,9 +90,17 @@ final class Episode {
             case MOVE_INDEX -> feed.move(step, book);
             case AIM_INDEX -> feed.aim(step, account, book);
             case WAIT -> feed.pause(step);
-            case OUTAGE -> feed.outage(step); case STOP -> extended.stop(step, account, book); case MASS_QUOTE -> extended.quote(step, account, book); case PROTECT -> extended.protect(step, account);
-case EXPIRE -> extended.expire(step, account, book); case BUY_BY_AMOUNT -> extended.buyByAmount(step, account); case MEDDLE -> extended.meddle(step, account);
-case START_AUCTION -> operator.startAuction(book); case TICK -> venue.tick(); case AMEND -> operator.amend(step, book); case FEE_TIER -> operator.giveTier(step, account);
+            case OUTAGE -> feed.outage(step);
+            case STOP -> extended.stop(step, account, book);
+            case MASS_QUOTE -> extended.quote(step, account, book);
+            case PROTECT -> extended.protect(step, account);
+            case EXPIRE -> extended.expire(step, account, book);
+            case BUY_BY_AMOUNT -> extended.buyByAmount(step, account);
+            case MEDDLE -> extended.meddle(step, account);
+            case START_AUCTION -> operator.startAuction(book);
+            case TICK -> venue.tick();
+            case AMEND -> operator.amend(step, book);
+            case FEE_TIER -> operator.giveTier(step, account);
         }
     }
 

@@ -12,7 +12,8 @@ record Fill(
         long price,
         long quantity,
         long notional,
-        long fee, long timeNanos) {
+        long fee,
+        long timeNanos) {
     int sign() {
         return side == Side.Buy ? 1 : -1;
     }

@@ -89,10 +89,14 @@ final class FillJudge {
         Terms.Rates rates = fill.book().listing.rates();
         int feeBps = fill.liquidity() == Liquidity.Maker ? rates.makerFeeBps() : rates.takerFeeBps();
         // A maker gets no rebate from a liquidation.
-        boolean overcharged = fill.fee() > (order == null ? 0 : Math.max(0, Exact.bps(fill.notional(), Math.min(feeBps, order.heldFeeBps()))));
+        boolean overcharged = fill.fee()
+                > (order == null ? 0 : Math.max(0, Exact.bps(fill.notional(), Math.min(feeBps, order.heldFeeBps()))));
         boolean unasked = order != null
                 && (order.book != fill.book()
-                        || order.side != fill.side() || account.waiting.contains(order) || fill.notional() > order.amountLeft || (order.expiresAt != 0 && fill.timeNanos() > order.expiresAt)
+                        || order.side != fill.side()
+                        || account.waiting.contains(order)
+                        || fill.notional() > order.amountLeft
+                        || (order.expiresAt != 0 && fill.timeNanos() > order.expiresAt)
                         || fill.quantity() > order.open()
                         || fill.sign() * (fill.price() - order.price) > 0);
         if (overcharged || unasked) {
@@ -126,16 +130,20 @@ final class FillJudge {
     }
 
     private void noteExtendedEvents(Account account, OpenOrder order) {
- Listing listing = order.book.listing;
- boolean inAuction = order.book.status == InstrumentStatus.Uncrossing;
- verdict.reachedIf(order.stop, Event.RELEASED_STOP_FILL);
- verdict.reachedIf(order.quote, Event.QUOTE_FILL);
- verdict.reachedIf(order.amountLeft < Long.MAX_VALUE / 2, Event.BOUGHT_BY_AMOUNT);
- verdict.reachedIf(inAuction, listing.fractional() ? Event.FRACTIONAL_AUCTION_FILL : Event.AUCTION_FILL);
- verdict.reachedIf(order.heldFeeBps() != listing.rates().takerFeeBps(), Event.FILL_AFTER_FEES_CHANGED);
- verdict.reachedIf(account.inFeeTier, Event.FILL_IN_FEE_TIER); }
+        Listing listing = order.book.listing;
+        boolean inAuction = order.book.status == InstrumentStatus.Uncrossing;
+        verdict.reachedIf(order.stop, Event.RELEASED_STOP_FILL);
+        verdict.reachedIf(order.quote, Event.QUOTE_FILL);
+        verdict.reachedIf(order.amountLeft < Long.MAX_VALUE / 2, Event.BOUGHT_BY_AMOUNT);
+        verdict.reachedIf(inAuction, listing.fractional() ? Event.FRACTIONAL_AUCTION_FILL : Event.AUCTION_FILL);
+        verdict.reachedIf(order.heldFeeBps() != listing.rates().takerFeeBps(), Event.FILL_AFTER_FEES_CHANGED);
+        verdict.reachedIf(account.inFeeTier, Event.FILL_IN_FEE_TIER);
+    }
 
-private void noteEvents(Account account, Fill fill) { if (fill.order() != null) { noteExtendedEvents(account, fill.order()); }
+    private void noteEvents(Account account, Fill fill) {
+        if (fill.order() != null) {
+            noteExtendedEvents(account, fill.order());
+        }
         if (fill.order() != null && fill.order().firm()) {
             verdict.reached(Event.FIRM_FILL);
         }

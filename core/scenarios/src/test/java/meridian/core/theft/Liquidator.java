@@ -26,7 +26,8 @@ final class Liquidator {
     /** Goes on until the venue is settled. Every round must close something or cancel something, so it ends. */
     void settle(int first) {
         while (!ledger.settled() && verdict.breach() == null) {
-            endAuctions(); refreshIndexes();
+            endAuctions();
+            refreshIndexes();
             long before = outstanding();
             for (Account account : from(first)) {
                 for (Book book : ledger.perpetuals()) {
@@ -47,10 +48,18 @@ final class Liquidator {
     }
 
     /** Nothing is liquidated during one. It ends only on a trusted index, and may have been put off by five seconds. */
-private void endAuctions() { for (Book book : ledger.perpetuals()) { for (int second = 0; second < 7 && book.status != InstrumentStatus.Open; second++) {
- if (!book.isTrusted(venue.nowNanos() + 1_000_000_000L)) { venue.index(book, book.index); } venue.tick(); } } }
+    private void endAuctions() {
+        for (Book book : ledger.perpetuals()) {
+            for (int second = 0; second < 7 && book.status != InstrumentStatus.Open; second++) {
+                if (!book.isTrusted(venue.nowNanos() + 1_000_000_000L)) {
+                    venue.index(book, book.index);
+                }
+                venue.tick();
+            }
+        }
+    }
 
-/** Nothing is liquidated once its index has timed out. */
+    /** Nothing is liquidated once its index has timed out. */
     private void refreshIndexes() {
         for (Book book : ledger.perpetuals()) {
             if (venue.view.instrument(book.id()).staleIndex()) {
@@ -68,7 +77,10 @@ private void endAuctions() { for (Book book : ledger.perpetuals()) { for (int se
             }
             for (OpenOrder order : account.orders) {
                 outstanding += 2 * order.open();
-            } for (OpenOrder order : account.waiting) { outstanding += 2 * order.open(); }
+            }
+            for (OpenOrder order : account.waiting) {
+                outstanding += 2 * order.open();
+            }
         }
         return outstanding;
     }

@@ -19,7 +19,8 @@ record Listing(
         Terms.Rates rates,
         long multiplier,
         long divisor,
-        long maxPrice, long tierQuantity,
+        long maxPrice,
+        long tierQuantity,
         long maxQuantity,
         long impactNotional) {
     static final int INDEX_TIMEOUT_MILLIS = 30_000;
@@ -43,7 +44,9 @@ record Listing(
                 units,
                 terms.rates(),
                 multiplier,
-                divisor, 20 * units.price() / units.tick() * units.tick(), inLots(Math.min(most, tier * position), units.lot()),
+                divisor,
+                20 * units.price() / units.tick() * units.tick(),
+                inLots(Math.min(most, tier * position), units.lot()),
                 inLots(Math.min(most, limit * position), units.lot()),
                 Math.max(1, (long) (impact * stake)));
     }
@@ -82,14 +85,44 @@ record Listing(
     }
 
     Listing with(long tick, long lot, Terms.Rates newRates) {
- return new Listing(id, perpetual, new Terms.Units(units.priceDecimals(), units.quantityDecimals(), units.price(), tick, lot), newRates, multiplier, divisor, Exact.ceil(maxPrice, 1, tick) * tick, perpetual ? inLots(tierQuantity, lot) : tierQuantity, maxQuantity, impactNotional); }
+        return new Listing(
+                id,
+                perpetual,
+                new Terms.Units(units.priceDecimals(), units.quantityDecimals(), units.price(), tick, lot),
+                newRates,
+                multiplier,
+                divisor,
+                Exact.ceil(maxPrice, 1, tick) * tick,
+                perpetual ? inLots(tierQuantity, lot) : tierQuantity,
+                maxQuantity,
+                impactNotional);
+    }
 
-void encode(AmendInstrumentEncoder amendment) {
- amendment.instrumentId((short) id).tickSize(units.tick()).lotSize(units.lot()).maxPrice(maxPrice).maxQuantity(maxQuantity).maxNotional(up(2 * units.price(), maxQuantity))
- .tierQuantity(tierQuantity).maxOpenInterest(maxOpenInterest()).impactNotional(impactNotional).bandBps((short) rates.bandBps()).takerFeeBps((short) rates.takerFeeBps()).makerFeeBps((short) rates.makerFeeBps())
- .initialMarginBps((short) rates.initialBps()).maintenanceMarginBps((short) rates.maintenanceBps()).liquidationFeeBps((short) rates.liquidationFeeBps()).fundingIntervalSeconds(rates.fundingSeconds()).indexTimeoutMillis(INDEX_TIMEOUT_MILLIS).indexStepBps(indexStepBps()); }
+    void encode(AmendInstrumentEncoder amendment) {
+        amendment
+                .instrumentId((short) id)
+                .tickSize(units.tick())
+                .lotSize(units.lot())
+                .maxPrice(maxPrice)
+                .maxQuantity(maxQuantity)
+                .maxNotional(up(2 * units.price(), maxQuantity))
+                .tierQuantity(tierQuantity)
+                .maxOpenInterest(maxOpenInterest())
+                .impactNotional(impactNotional)
+                .bandBps((short) rates.bandBps())
+                .takerFeeBps((short) rates.takerFeeBps())
+                .makerFeeBps((short) rates.makerFeeBps())
+                .initialMarginBps((short) rates.initialBps())
+                .maintenanceMarginBps((short) rates.maintenanceBps())
+                .liquidationFeeBps((short) rates.liquidationFeeBps())
+                .fundingIntervalSeconds(rates.fundingSeconds())
+                .indexTimeoutMillis(INDEX_TIMEOUT_MILLIS)
+                .indexStepBps(indexStepBps());
+    }
 
-private short indexStepBps() { return (short) (perpetual ? rates.maintenanceBps() / 2 : rates.bandBps()); }
+    private short indexStepBps() {
+        return (short) (perpetual ? rates.maintenanceBps() / 2 : rates.bandBps());
+    }
 
     /** The least that is allowed, so that it is met wherever the quantity is limited. */
     long maxOpenInterest() {

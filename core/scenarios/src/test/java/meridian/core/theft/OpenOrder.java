@@ -9,14 +9,17 @@ final class OpenOrder {
     final boolean reduceOnly;
     long ref;
     long price;
-    long total; boolean stop; boolean quote;
-/** 0 for never. */
-long expiresAt;
-/** What a buy by amount may still spend, rounding included. */
-long amountLeft = Long.MAX_VALUE;
+    long total;
+    boolean stop;
+    boolean quote;
+    /** 0 for never. */
+    long expiresAt;
+    /** What a buy by amount may still spend, rounding included. */
+    long amountLeft = Long.MAX_VALUE;
 
     private final int firmBps;
-    private long reservedMark; private int heldFeeBps;
+    private long reservedMark;
+    private int heldFeeBps;
     private long open;
     private long hold;
 
@@ -30,7 +33,8 @@ long amountLeft = Long.MAX_VALUE;
     /** When it is accepted or replaced. */
     void setTerms(long newPrice, long newTotal, long newOpen) {
         if (newPrice != price || newTotal >= total) {
-            heldFeeBps = book.listing.rates().takerFeeBps(); reservedMark = side == Side.Buy ? Math.min(newPrice, book.mark) : Math.max(newPrice, book.mark);
+            heldFeeBps = book.listing.rates().takerFeeBps();
+            reservedMark = side == Side.Buy ? Math.min(newPrice, book.mark) : Math.max(newPrice, book.mark);
             long room = Exact.bps(reservedMark, firmBps);
             reservedMark += side == Side.Buy ? -room : room;
             reservedMark = Math.max(book.listing.units().tick(), Math.min(book.listing.maxPrice(), reservedMark));
@@ -58,9 +62,11 @@ long amountLeft = Long.MAX_VALUE;
         return moved > 0 && book.listing.perpetual() ? book.listing.up(moved, open) : 0;
     }
 
-    int heldFeeBps() { return heldFeeBps; }
+    int heldFeeBps() {
+        return heldFeeBps;
+    }
 
-boolean firm() {
+    boolean firm() {
         return firmBps > 0 && book.listing.perpetual();
     }
 

@@ -11,8 +11,9 @@ enum Promise {
     PAID_EXPOSURE("no request leaves an account with more exposure than its equity has paid for"),
     STAYS_HEALTHY("a healthy account's own order leaves it healthy, apart from rounding"),
     OPEN_INTEREST("open interest stays within its limit"),
-    OWN_TERMS("an order fills at its own price or better, within its amount and its time, and for at most the listed fee"),
-OWN_ORDERS("no account cancels or replaces the order of another"),
+    OWN_TERMS(
+            "an order fills at its own price or better, within its amount and its time, and for at most the listed fee"),
+    OWN_ORDERS("no account cancels or replaces the order of another"),
     REDUCE_ONLY("reduce-only orders and imposed fills never open or enlarge a position"),
     NO_FLAT_DEBT("no flat account keeps a negative balance"),
     CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),

@@ -16,8 +16,8 @@ record Request(Kind kind, Account account, OpenOrder order, long dollars, long c
         TRANSFER,
         FUND,
         INDEX,
-/** A tick, or a request that only sets terms. */
-OTHER,
+        /** A tick, or a request that only sets terms. */
+        OTHER,
         LIQUIDATE
     }
 

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * @param levels how many prices the market maker quotes on each side
  * @param indexMoves if false, the marks stand still throughout
  * @param dust whether plans may fill a book with tiny orders, which makes them slow to play
-  * @param extended whether plans may use the requests of cluster version 4
-* @param firmBps of each account's session, in order
+ * @param extended whether plans may use the requests of cluster version 4
+ * @param firmBps of each account's session, in order
  */
 record Scenario(
         int rules,
@@ -23,14 +23,16 @@ record Scenario(
         long fund,
         int levels,
         boolean indexMoves,
-        boolean dust, boolean extended,
+        boolean dust,
+        boolean extended,
         List<Integer> firmBps,
         List<Listing> listings) {
     static final int DOLLARS = 1;
     static final int COINS = 2;
     static final int DOLLAR_DECIMALS = 6;
     static final int PERPETUALS = 2;
-    static final int SPOT = 3; static final long FIRST_EXTENDED_SEED = 120_000;
+    static final int SPOT = 3;
+    static final long FIRST_EXTENDED_SEED = 120_000;
 
     private static final int HONEST = 3;
     private static final double NO_LIMIT = 1e9;
@@ -61,7 +63,8 @@ record Scenario(
                 (long) (stake * oneOf(random, 0, 0.05, 10, 1_000)),
                 (int) oneOf(random, 0, 1, 6),
                 seed % 3 != 0,
-                seed % 5 == 1, seed >= FIRST_EXTENDED_SEED,
+                seed % 5 == 1,
+                seed >= FIRST_EXTENDED_SEED,
                 Stream.generate(() -> firmBps(random, first))
                         .limit(thieves + HONEST)
                         .toList(),

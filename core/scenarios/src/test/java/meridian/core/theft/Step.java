@@ -37,16 +37,21 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         WAIT(1, true),
         /** Nothing is sequenced for a while, and then prices arrive that were sent before. */
         OUTAGE(1, true),
-/** This kind and all that follow need cluster version 4. A stop may be paired with one of the account's orders. */
-STOP(8, false), MASS_QUOTE(4, false), PROTECT(1, false),
-/** An order that expires, or a timer for all the account's orders. */
-EXPIRE(2, false), BUY_BY_AMOUNT(1, false),
-/** One account tries to cancel or replace another's order. */
-MEDDLE(1, false), START_AUCTION(2, false),
-/** A second passes, and ticks do all that is due. */
-TICK(3, false),
-/** The operator changes a book's tick, lot, fees or margins, as the thieves would like. */
-AMEND(3, false), FEE_TIER(1, false);
+        /** This kind and all that follow need cluster version 4. A stop may be paired with one of the account's orders. */
+        STOP(8, false),
+        MASS_QUOTE(4, false),
+        PROTECT(1, false),
+        /** An order that expires, or a timer for all the account's orders. */
+        EXPIRE(2, false),
+        BUY_BY_AMOUNT(1, false),
+        /** One account tries to cancel or replace another's order. */
+        MEDDLE(1, false),
+        START_AUCTION(2, false),
+        /** A second passes, and ticks do all that is due. */
+        TICK(3, false),
+        /** The operator changes a book's tick, lot, fees or margins, as the thieves would like. */
+        AMEND(3, false),
+        FEE_TIER(1, false);
 
         private final int weight;
         private final boolean movesMarks;
@@ -69,7 +74,9 @@ AMEND(3, false), FEE_TIER(1, false);
         Kind kind;
         do {
             kind = WEIGHTED_KINDS[random.nextInt(WEIGHTED_KINDS.length)];
-        } while (kind.movesMarks && !scenario.indexMoves() || kind == Kind.DUST && !scenario.dust() || kind.compareTo(Kind.STOP) >= 0 && !scenario.extended());
+        } while (kind.movesMarks && !scenario.indexMoves()
+                || kind == Kind.DUST && !scenario.dust()
+                || kind.compareTo(Kind.STOP) >= 0 && !scenario.extended());
         int book = random.nextInt(3) > 0 ? 1 : random.nextInt(3) > 0 ? 2 : Scenario.SPOT;
         return new Step(
                 kind,

@@ -25,21 +25,27 @@ final class Venue {
 
     private final Verdict verdict;
     private final Transcript transcript;
-    final Bookkeeper bookkeeper; final Sender send;
-/** It looks at the core, and so judges only whole records. */
-private final Judge moneyJudge;
+    final Bookkeeper bookkeeper;
+    final Sender send;
+    /** It looks at the core, and so judges only whole records. */
+    private final Judge moneyJudge;
 
-private final List<Judge> judges; private Request current;
+    private final List<Judge> judges;
+    private Request current;
 
     Venue(Scenario scenario, Driver.Factory drivers, Verdict verdict, Transcript transcript) {
         this.verdict = verdict;
         this.transcript = transcript;
         ledger = new Ledger(scenario);
-        bookkeeper = new Bookkeeper(ledger, verdict, transcript, next -> { endRequest(); beginRequest(next); });
+        bookkeeper = new Bookkeeper(ledger, verdict, transcript, next -> {
+            endRequest();
+            beginRequest(next);
+        });
         Driver driver = drivers.start(bookkeeper);
         view = driver.view();
         send = new Sender(driver.records());
-        moneyJudge = new MoneyJudge(view, ledger, verdict); judges = List.of(
+        moneyJudge = new MoneyJudge(view, ledger, verdict);
+        judges = List.of(
                 new TheftJudge(ledger, verdict),
                 new MarginJudge(ledger, verdict),
                 new PriceJudge(ledger, verdict, send::nowNanos));
@@ -70,7 +76,9 @@ private final List<Judge> judges; private Request current;
 
     void order(Account account, Book book, Side side, long price, long quantity, Style style) {
         boolean reduceOnly = style.reduceOnly() && book.listing.perpetual();
-        boolean closes = reduceOnly && book.status == InstrumentStatus.Open && (account.waiting.isEmpty() || !account.timed)
+        boolean closes = reduceOnly
+                && book.status == InstrumentStatus.Open
+                && (account.waiting.isEmpty() || !account.timed)
                 && style.market()
                 && style.timeInForce() == TimeInForce.ImmediateOrCancel
                 && account.size(book) == (side == Side.Buy ? -quantity : quantity);
@@ -150,7 +158,8 @@ private final List<Judge> judges; private Request current;
         return index(book, price, send.nowNanos());
     }
 
-    boolean index(Book book, long price, long observedNanos) { book.sent = new Book.Observation(price, observedNanos);
+    boolean index(Book book, long price, long observedNanos) {
+        book.sent = new Book.Observation(price, observedNanos);
         apply(
                 new Request(Kind.INDEX, null, null),
                 () -> send.index(Sender.OPERATOR, book.id(), price, observedNanos),
@@ -178,10 +187,15 @@ private final List<Judge> judges; private Request current;
     }
 
     /** A second passes, and there are ticks until no book is uncrossing. */
-void tick() { pass(1_000);
- do { apply(new Request(Kind.OTHER, null, null), send::tick, () -> "a tick"); } while (verdict.breach() == null && ledger.books.stream().anyMatch(book -> book.status == InstrumentStatus.Uncrossing)); }
+    void tick() {
+        pass(1_000);
+        do {
+            apply(new Request(Kind.OTHER, null, null), send::tick, () -> "a tick");
+        } while (verdict.breach() == null
+                && ledger.books.stream().anyMatch(book -> book.status == InstrumentStatus.Uncrossing));
+    }
 
-void pass(long millis) {
+    void pass(long millis) {
         if (verdict.breach() == null) {
             send.advance(millis * 1_000_000);
             verdict.tookEffect();
@@ -194,9 +208,22 @@ void pass(long millis) {
             return;
         }
         transcript.record(text);
-        moneyJudge.before(request); beginRequest(request); sending.run(); verdict.countRecord(); moneyJudge.after(request, bookkeeper.rejection() != null); endRequest(); }
+        moneyJudge.before(request);
+        beginRequest(request);
+        sending.run();
+        verdict.countRecord();
+        moneyJudge.after(request, bookkeeper.rejection() != null);
+        endRequest();
+    }
 
-private void beginRequest(Request request) { current = request; ledger.accounts.forEach(account -> account.before = account.now()); judges.forEach(judge -> judge.before(request)); bookkeeper.expect(request); }
+    private void beginRequest(Request request) {
+        current = request;
+        ledger.accounts.forEach(account -> account.before = account.now());
+        judges.forEach(judge -> judge.before(request));
+        bookkeeper.expect(request);
+    }
 
-private void endRequest() { judges.forEach(judge -> judge.after(current, bookkeeper.rejection() != null)); }
+    private void endRequest() {
+        judges.forEach(judge -> judge.after(current, bookkeeper.rejection() != null));
+    }
 }

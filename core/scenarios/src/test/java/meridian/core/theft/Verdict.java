@@ -52,9 +52,13 @@ final class Verdict {
         events |= 1L << event.ordinal();
     }
 
-    void reachedIf(boolean condition, Event event) { if (condition) { reached(event); } }
+    void reachedIf(boolean condition, Event event) {
+        if (condition) {
+            reached(event);
+        }
+    }
 
-void beginStep(Step step) {
+    void beginStep(Step step) {
         steps++;
         pending = step;
     }

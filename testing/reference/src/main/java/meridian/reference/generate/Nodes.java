@@ -53,6 +53,12 @@ final class Nodes {
                 .timelineId(timelineId)
                 .parentId(parentId)
                 .cause(dice.oneIn(4) ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart);
+        if (!world.features.isEmpty() && dice.oneIn(4)) {
+            started.cause(dice.oneIn(5) ? TimelineCause.Restored : TimelineCause.Promoted);
+            for (int count = dice.between(0, 4); count > 0; count--) {
+                started.witnesses(dice.between(0, 4), (short) dice.oneOf(1, 2, 6, 7, -1, 1_023, 1_024));
+            }
+        }
         tape.send(RecordKind.SERVICE, dice.oneIn(10) ? 1 : 0, started);
         return timelineId;
     }

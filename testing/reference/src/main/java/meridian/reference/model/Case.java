@@ -134,6 +134,7 @@ public enum Case {
     // Cluster version 4, from here on
     ROLLED_BACK,
     NO_MEMORY_FOR_EXTRA,
+    SITE_PROMOTED,
 
     // Follow-up work and stops
     PROCEED_TOO_SOON,

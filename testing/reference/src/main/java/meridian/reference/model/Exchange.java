@@ -31,6 +31,7 @@ import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
@@ -65,6 +66,7 @@ import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.StartAuctionDecoder;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
@@ -307,6 +309,21 @@ public final class Exchange implements RecordHandler {
             venue.sessions.values().forEach(session -> session.outdated = session.loggedIn);
             prices.onTimelineStarted();
             clearing.onTimelineStarted();
+            if (started.cause() == TimelineCause.Promoted
+                    && venue.version >= 4
+                    && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH) {
+                promote(started);
+            }
+        }
+    }
+
+    private void promote(TimelineStartedDecoder started) {
+        venue.count(Case.SITE_PROMOTED);
+        governance.replaceWitnesses(started::witnesses);
+        for (Instrument book : venue.instruments.values()) {
+            if (book.status == InstrumentStatus.Open || book.auction != null) {
+                auctions.setStatus(book, InstrumentStatus.CancelOnly);
+            }
         }
     }
 

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.DiskReportDecoder;
@@ -57,10 +59,19 @@ final class Governance {
         venue.rules = known(genesis.rules());
         venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1, 0));
         venue.sessions.get(1).setCredential(genesis::credential);
-        for (int place = 0; place < GenesisDecoder.witnessesLength(); place++) {
-            if (between(genesis.witnesses(place), 1, Numbers.MAX_SMALL_ID)) {
-                venue.witnesses.add((int) genesis.witnesses(place));
-            }
+        replaceWitnesses(genesis::witnesses);
+    }
+
+    /** With those IDs that are in range, if there are any. */
+    void replaceWitnesses(IntUnaryOperator inPlace) {
+        List<Integer> named = IntStream.range(0, MAX_WITNESSES)
+                .map(inPlace)
+                .filter(id -> between(id, 1, Numbers.MAX_SMALL_ID))
+                .boxed()
+                .toList();
+        if (!named.isEmpty()) {
+            venue.witnesses.clear();
+            venue.witnesses.addAll(named);
         }
     }
 

@@ -14,6 +14,7 @@ import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
+import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.sbe.MessageFlyweight;
 
@@ -31,6 +32,7 @@ final class Layouts {
                 ListInstrumentDecoder.feedsEncodingOffset(),
                 ListInstrumentDecoder.auctionMillisEncodingOffset());
         appended(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.resetsEncodingOffset());
+        appended(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.witnessesEncodingOffset());
         appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
         appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
         appended(
@@ -66,6 +68,7 @@ final class Layouts {
             case MassCancelDecoder.TEMPLATE_ID -> MassCancelDecoder.wholeAccountEncodingOffset();
             case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.auctionMillisEncodingOffset();
             case OpenSessionDecoder.TEMPLATE_ID -> OpenSessionDecoder.readOnlyEncodingOffset();
+            case TimelineStartedDecoder.TEMPLATE_ID -> TimelineStartedDecoder.witnessesEncodingOffset();
             case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.allowedEncodingOffset();
             case ClearingLogonDecoder.TEMPLATE_ID -> ClearingLogonDecoder.resetsEncodingOffset();
             case ClearingLogonAnsweredDecoder.TEMPLATE_ID -> ClearingLogonAnsweredDecoder.originEncodingOffset();

@@ -35,7 +35,12 @@ final class Matching {
 
     /** For a trader's order that has been accepted or replaced. Returns how many meetings it had. */
     int enter(Order order) {
-        cancelling.trimBeside(order, CancelReason.ReduceOnly); if (order.instrument.auction != null) { rest(order); return 0; } CancelReason stopped = match(order, price -> Long.MAX_VALUE);
+        cancelling.trimBeside(order, CancelReason.ReduceOnly);
+        if (order.instrument.auction != null) {
+            rest(order);
+            return 0;
+        }
+        CancelReason stopped = match(order, price -> Long.MAX_VALUE);
         if (stopped != null) {
             cancelling.cancel(order, stopped);
         } else if (order.open > 0 && order.mayRest()) {

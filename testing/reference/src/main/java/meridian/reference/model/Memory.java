@@ -35,7 +35,8 @@ final class Memory {
                     + 160 * mostHoldings
                     + 320 * mostWaiting
                     + 160 * mostTags
-                    + 80 * mostExpiring + 64 * ( highestProtectedId + highestTimedId)
+                    + 80 * mostExpiring
+                    + 64 * (highestProtectedId + highestTimedId)
                     + 96 * transfers
                     + 96 * transferTexts
                     + 256 * accounts
