@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-web</artifactId>
-  <description>Public market data over REST and WebSocket, for ccxt.</description>
+  <description>Trading and market data over REST and WebSocket, for ccxt.</description>
 
   <dependencies>
     <dependency>

@@ -14,6 +14,7 @@ public enum JvmKind {
     REPLICA,
     FRONTEND,
     HISTORY,
+    WEB,
     TOOL;
 
     public static JvmKind of(NodeConfig node) {
@@ -28,7 +29,7 @@ public enum JvmKind {
 
     /** Its heap and collector. A node's are followed by whatever {@code MERIDIAN_JVM_FLAGS} adds. */
     public List<String> flags() {
-        if (this == TOOL) {
+        if (this == TOOL || this == WEB) {
             return ownOptions();
         }
         List<String> flags = new ArrayList<>(Jvm.options("node"));

@@ -101,7 +101,12 @@ public final class LocalCluster implements AutoCloseable {
         }
         for (String command : List.of(INDEX_FEED, SIMULATE, WEB)) {
             processes.put(
-                    command, new LocalProcess(directory, command, List.of(command, "--cluster", file), JvmKind.TOOL));
+                    command,
+                    new LocalProcess(
+                            directory,
+                            command,
+                            List.of(command, "--cluster", file),
+                            command.equals(WEB) ? JvmKind.WEB : JvmKind.TOOL));
         }
         Runtime.getRuntime().addShutdownHook(orphanGuard);
     }

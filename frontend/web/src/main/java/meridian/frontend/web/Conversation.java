@@ -1,8 +1,16 @@
 package meridian.frontend.web;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.internal.http.WebSocketInternal;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One WebSocket, on its server's thread. */
@@ -13,12 +21,17 @@ abstract class Conversation {
     final Caller caller;
 
     private final ServerWebSocket socket;
+    private final ChannelHandlerContext channel;
+    private final List<ByteBuf> held = new ArrayList<>();
     private boolean isClosing;
 
     Conversation(ServerWebSocket socket, Caller caller, int mostUnsentBytes) {
         this.socket = socket;
         this.caller = caller;
-        socket.setWriteQueueMaxSize(mostUnsentBytes);
+        channel = ((WebSocketInternal) socket).channelHandlerContext();
+        channel.channel()
+                .config()
+                .setWriteBufferWaterMark(new WriteBufferWaterMark(mostUnsentBytes / 2, mostUnsentBytes));
     }
 
     abstract void answer(String text);
@@ -44,14 +57,33 @@ abstract class Conversation {
     }
 
     final void send(String message) {
-        if (isClosing || socket.isClosed()) {
-            return;
+        hold(encode(message));
+        flush();
+    }
+
+    /** Any number of conversations can be sent the result. */
+    static ByteBuf encode(String message) {
+        return Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(message.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** Keeps a message for the next {@link #flush}. Returns whether it is the first. */
+    final boolean hold(ByteBuf message) {
+        held.add(message);
+        return held.size() == 1;
+    }
+
+    /** It writes to Netty's channel, since Vert.x would encode each copy afresh and make a system call for each message. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    final void flush() {
+        if (!isClosing && !socket.isClosed() && !held.isEmpty()) {
+            if (channel.channel().isWritable()) {
+                held.forEach(message -> channel.write(new TextWebSocketFrame(message.duplicate())));
+                channel.flush();
+            } else {
+                close("you read too slowly");
+            }
         }
-        if (socket.writeQueueFull()) {
-            close("you read too slowly");
-        } else {
-            socket.writeTextMessage(message);
-        }
+        held.clear();
     }
 
     final void close(String reason) {

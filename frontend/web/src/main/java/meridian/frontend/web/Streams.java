@@ -1,14 +1,24 @@
 package meridian.frontend.web;
 
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** The topics that have subscribers on one of the server's threads. */
 final class Streams {
-    static final long PUBLISH_MILLIS = 20;
+    private static final long PUBLISH_MILLIS = 20;
+
+    /** An order and its answer each wait for up to one such slice of the writes to subscribers (journal/443). */
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
     private final Endpoints venue;
+    private final Queue<Topic> unpublished = new ArrayDeque<>();
+    private final Queue<Subscriber> unflushed = new ArrayDeque<>();
     private final Map<String, Topic> topics = new HashMap<>();
 
     Streams(Endpoints venue) {
@@ -25,12 +35,36 @@ final class Streams {
         topic.subscribers.add(subscriber);
     }
 
-    void publish() {
-        topics.values().removeIf(topic -> topic.subscribers.isEmpty() || !publish(topic));
+    /**
+     * Goes on for ever, in rounds: each topic's news, then one write to each subscriber, and then a pause. The loop reads its sockets before a
+     * task that is scheduled for now, which it does not before one that is merely queued.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void publish(ScheduledExecutorService eventLoop) {
+        try {
+            if (roundIsOver()) {
+                unpublished.addAll(topics.values());
+            }
+            for (long startNanos = System.nanoTime();
+                    !roundIsOver() && System.nanoTime() - startNanos < SLICE_NANOS; ) {
+                Topic topic = unpublished.poll();
+                if (topic == null) {
+                    unflushed.remove().flush();
+                } else if (topic.subscribers.isEmpty() || !gatherNews(topic)) {
+                    topics.remove(topic.name);
+                }
+            }
+        } finally {
+            eventLoop.schedule(() -> publish(eventLoop), roundIsOver() ? PUBLISH_MILLIS : 0, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private boolean roundIsOver() {
+        return unpublished.isEmpty() && unflushed.isEmpty();
     }
 
     /** Returns false if the topic has ended. */
-    private boolean publish(Topic topic) {
+    private boolean gatherNews(Topic topic) {
         try {
             if (venue.markets().hasRelisted(topic.market)) {
                 throw Refusal.unavailable("the symbol has been listed again");
@@ -40,7 +74,12 @@ final class Streams {
             }
             String news = topic.news();
             if (news != null) {
-                List.copyOf(topic.subscribers).forEach(subscriber -> subscriber.send(news));
+                ByteBuf message = Conversation.encode(news);
+                for (Subscriber subscriber : topic.subscribers) {
+                    if (subscriber.hold(message)) {
+                        unflushed.add(subscriber);
+                    }
+                }
             }
             return true;
         } catch (Refusal interrupted) {

@@ -22,8 +22,9 @@ public final class Web implements AutoCloseable {
     private final ExecutorService accountHistoryThreads =
             Executors.newFixedThreadPool(2 * HISTORY_THREADS, new Daemons("web-account-history"));
     private final ExecutorService keyThreads = Executors.newCachedThreadPool(new Daemons("web-key"));
-    private final Vertx vertx = Vertx.vertx(
-            new VertxOptions().setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setPreferNativeTransport(true)
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Endpoints endpoints;
     private final VenueThread orderThread;

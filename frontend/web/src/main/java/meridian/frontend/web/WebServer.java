@@ -10,6 +10,7 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.json.JsonObject;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.util.HashMap;
@@ -63,7 +64,7 @@ final class WebServer extends VerticleBase {
                                 .setCertPath(identity.certificate().toString())
                                 .setKeyPath(identity.privateKey().toString())));
         vertx.setPeriodic(FORGET_MILLIS, timer -> callers.forgetIdleOnes());
-        publish();
+        streams.publish(((ContextInternal) context).nettyEventLoop());
         server = vertx.createHttpServer(options)
                 .connectionHandler(this::onConnection)
                 .requestHandler(this::onRequest)
@@ -76,15 +77,6 @@ final class WebServer extends VerticleBase {
 
     int port() {
         return server.actualPort();
-    }
-
-    /** The pause follows the work, so that requests get their turn however many subscribers there are. */
-    private void publish() {
-        try {
-            streams.publish();
-        } finally {
-            vertx.setTimer(Streams.PUBLISH_MILLIS, timer -> publish());
-        }
     }
 
     private void onConnection(HttpConnection connection) {

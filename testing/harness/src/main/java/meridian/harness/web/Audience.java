@@ -9,6 +9,8 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -25,6 +27,10 @@ final class Audience implements Runnable {
     private static final int FINAL_FRAME = 0x80;
     private static final int LONG_FRAME = 126;
 
+    private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    private record Ping(SocketChannel socket, long lastNanos) {}
+
     static final class Listener {
         final AtomicLong trades = new AtomicLong();
         final AtomicLong newOrders = new AtomicLong();
@@ -39,6 +45,7 @@ final class Audience implements Runnable {
 
     private final InetSocketAddress server;
     private final Recorder tradeMillis;
+    private final Queue<Ping> pings = new ConcurrentLinkedQueue<>();
     private final Selector selector = Selector.open();
     private final ByteBuffer unseen = ByteBuffer.allocateDirect(1 << 18);
 
@@ -58,17 +65,20 @@ final class Audience implements Runnable {
             throw new IOException("a subscriber is refused: " + status);
         }
         for (String request : requests) {
-            ByteBuffer frame =
-                    ByteBuffer.allocate(request.length() + Long.BYTES).put((byte) (FINAL_FRAME | 1));
-            frame.put((byte) (0x80 | Math.min(request.length(), LONG_FRAME)));
-            if (request.length() >= LONG_FRAME) {
-                frame.putShort((short) request.length());
-            }
-            socket.write(frame.putInt(0)
-                    .put(request.getBytes(StandardCharsets.US_ASCII))
-                    .flip()); // Its mask is 0.
+            send(socket, request);
         }
         socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, listener);
+        pings.add(new Ping(socket, System.nanoTime()));
+    }
+
+    private static void send(SocketChannel socket, String request) throws IOException {
+        ByteBuffer frame = ByteBuffer.allocate(request.length() + Long.BYTES).put((byte) (FINAL_FRAME | 1));
+        frame.put((byte) (0x80 | Math.min(request.length(), LONG_FRAME)));
+        if (request.length() >= LONG_FRAME) {
+            frame.putShort((short) request.length());
+        }
+        socket.write(
+                frame.putInt(0).put(request.getBytes(StandardCharsets.US_ASCII)).flip()); // Its mask is 0.
     }
 
     @Override
@@ -83,6 +93,11 @@ final class Audience implements Runnable {
                     read((SocketChannel) ready.channel(), (Listener) ready.attachment());
                 }
                 selector.selectedKeys().clear();
+                if (!pings.isEmpty() && System.nanoTime() - pings.element().lastNanos() > PING_NANOS) {
+                    SocketChannel socket = pings.remove().socket();
+                    send(socket, "{\"op\":\"ping\"}");
+                    pings.add(new Ping(socket, System.nanoTime()));
+                }
             }
         } catch (IOException e) {
             closed.incrementAndGet();
