@@ -58,7 +58,7 @@ public record Phase(
 
     /** The part of all its requests that the makers send. */
     public double makersPart() {
-        double passive = mix.limit() + mix.cancel() + mix.replace() + mix.massCancel() + mix.stop();
+        double passive = mix.limit() + mix.cancel() + mix.replace() + mix.massCancel() + mix.quote() + mix.stop();
         return makerShare * passive / (passive + mix.ioc() + mix.fok() + mix.market() + mix.close());
     }
 
