@@ -189,6 +189,9 @@ final class Requests {
         if (Envelope.isShed(input.templateId(), input.length()) && input.isWellFramed()) {
             return RejectReason.Overloaded; // Not the trader's fault, so it is free.
         }
+        if (session.account() != 0) {
+            ticket.account.moveTo(session.account());
+        }
         barred = whyBarred();
         boolean cancelling = input.templateId() == CancelOrderDecoder.TEMPLATE_ID
                 || input.templateId() == MassCancelDecoder.TEMPLATE_ID
@@ -211,7 +214,7 @@ final class Requests {
         if (timeLimits.settleTimer(session)) {
             return RejectReason.CancelUnfinished;
         }
-        if (session.account() != 0 && ticket.account.moveTo(session.account()).isBlocked()) {
+        if (session.account() != 0 && ticket.account.isBlocked()) {
             return RejectReason.AccountBlocked;
         }
         boolean allowed = session.hasAllowance(venue.nowNanos(), AHEAD_NANOS)
