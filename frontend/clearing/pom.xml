@@ -8,9 +8,14 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-clearing</artifactId>
-  <description>The front end for drop copy: FIX 4.4 execution reports for clearing firms.</description>
+  <description>The front end for FIX 4.4: drop copy for clearing firms, and order entry for traders.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>io.meridian</groupId>
+      <artifactId>meridian-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.meridian</groupId>
       <artifactId>meridian-frontend</artifactId>

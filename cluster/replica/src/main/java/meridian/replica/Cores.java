@@ -1,6 +1,7 @@
 package meridian.replica;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -127,7 +128,8 @@ final class Cores {
             if (failure == null) {
                 followFrom(state);
             } else {
-                haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
+                haltUnlessASnapshotterIsSilent(Objects.requireNonNullElse(
+                        failure.getCause().getMessage(), failure.getCause().toString()));
             }
         });
     }

@@ -44,6 +44,7 @@ import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
@@ -109,6 +110,7 @@ final class Requests {
     private final OrderEntry entry;
     private final Cancels cancels;
     private final TimeLimits timeLimits;
+    private final FixRequests fix;
     private final OrderRequest newOrder;
     private final CancelRequest cancel;
     private final ReplaceRequest replace;
@@ -135,6 +137,12 @@ final class Requests {
         this.newOrder = input.bindRequest(OrderRequest::new);
         this.cancel = input.bindRequest(CancelRequest::new);
         this.replace = input.bindRequest(ReplaceRequest::new);
+        this.fix = new FixRequests(input, state, responses.fix);
+        route(
+                FixRequestDecoder.TEMPLATE_ID,
+                FixRequestDecoder.BLOCK_LENGTH,
+                bit(SessionKind.Trader),
+                withDone(fix, FixRequests::flaw));
         routeTraders(trading.massCancels());
         routeTags(trading.extendedEntry(), trading.accountOrders());
         routeMakers(trading.massQuotes(), trading.protection());
@@ -160,6 +168,10 @@ final class Requests {
         }
         long clientOrderId = session.nextClientOrderId();
         responses.breach.forget();
+        boolean isFix = isFixRequest();
+        if (isFix) {
+            fix.begin(session);
+        }
         RejectReason refusal = admit(clientOrderId);
         if (refusal != null) {
             long detail = switch (refusal) {
@@ -170,6 +182,9 @@ final class Requests {
             };
             responses.rejected(
                     session, clientOrderId, detail == 0 ? refusal : responses.breach.of(refusal, detail, 0, 0));
+        }
+        if (isFix) {
+            fix.end(session, refusal);
         }
         session.countRequest();
     }
@@ -205,9 +220,13 @@ final class Requests {
         if (barred != null && !usefulCancel) {
             return barred;
         }
-        int units = Math.max(1, (input.length() + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
+        int units = isFixRequest() ? 1 : Math.max(1, (input.length() + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
         session.charge(usefulCancel ? units - 1 : units, 0, venue.nowNanos());
         return refusal;
+    }
+
+    private boolean isFixRequest() {
+        return input.templateId() == FixRequestDecoder.TEMPLATE_ID;
     }
 
     private RejectReason whyBarred() {
@@ -270,7 +289,7 @@ final class Requests {
         if ((template.senders() & bit(session.kind())) == 0 || session.isReadOnly()) {
             return RejectReason.NotPermitted;
         }
-        return input.isZeroFrom(template.longestBlock()) ? null : RejectReason.FeatureNotActive;
+        return isFixRequest() || input.isZeroFrom(template.longestBlock()) ? null : RejectReason.FeatureNotActive;
     }
 
     private void routeTraders(MassCancels massCancels) {

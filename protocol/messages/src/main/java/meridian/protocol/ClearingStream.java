@@ -6,6 +6,7 @@ import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.ClearingNumberReservedDecoder;
+import meridian.protocol.sbe.FixOrderReportDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 
@@ -38,6 +39,7 @@ public final class ClearingStream {
             case ClearingFillDecoder.TEMPLATE_ID -> ClearingFillDecoder.sinceLastReportEncodingOffset();
             case ClearingBalanceChangedDecoder.TEMPLATE_ID ->
                 ClearingBalanceChangedDecoder.sinceLastReportEncodingOffset();
+            case FixOrderReportDecoder.TEMPLATE_ID -> FixOrderReportDecoder.sinceLastReportEncodingOffset();
             default -> ClearingNumberReservedDecoder.sinceLastReportEncodingOffset();
         };
     }

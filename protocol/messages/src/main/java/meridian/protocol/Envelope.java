@@ -6,6 +6,7 @@ import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
@@ -28,6 +29,7 @@ public final class Envelope {
     public static final int REQUEST_ID_OFFSET = HEADER_BYTES + NewOrderDecoder.clientOrderIdEncodingOffset();
     public static final int MIN_REQUEST_BYTES = REQUEST_ID_OFFSET + Long.BYTES;
     public static final int MAX_REQUEST_BYTES = 1024;
+    public static final int FIX_CARGO_OFFSET = HEADER_BYTES + FixRequestDecoder.BLOCK_LENGTH;
     public static final int MIN_RESPONSE_BYTES = HEADER_BYTES + DoneDecoder.BLOCK_LENGTH;
 
     /** The deadline, or the time of observation, of a request that was made in an earlier timeline. */
@@ -64,33 +66,45 @@ public final class Envelope {
 
     /** Whether this is a new order, a replace or a mass quote, the requests that have a deadline, and leaves it at 0. */
     public static boolean lacksDeadline(DirectBuffer request, int offset, int length) {
-        return takesDeadline(request, offset, length) && request.getLong(offset + DEADLINE_OFFSET) == 0;
+        int field = deadlineField(request, offset, length);
+        return field != 0 && request.getLong(offset + field) == 0;
     }
 
     /** 0 if it has none. */
     public static long deadline(DirectBuffer request, int offset, int length) {
-        return takesDeadline(request, offset, length) ? request.getLong(offset + DEADLINE_OFFSET, LITTLE_ENDIAN) : 0;
+        int field = deadlineField(request, offset, length);
+        return field == 0 ? 0 : request.getLong(offset + field, LITTLE_ENDIAN);
     }
 
-    private static boolean takesDeadline(DirectBuffer request, int offset, int length) {
-        return switch (templateId(request, offset)) {
+    /** Where the request begins that a {@code FixRequest} carries, and by which it is admitted. It is 0 if there is none. */
+    public static int cargoOffset(DirectBuffer request, int offset, int length) {
+        return length >= FIX_CARGO_OFFSET + MIN_REQUEST_BYTES
+                        && templateId(request, offset) == FixRequestDecoder.TEMPLATE_ID
+                ? FIX_CARGO_OFFSET
+                : 0;
+    }
+
+    private static int deadlineField(DirectBuffer request, int offset, int length) {
+        int cargo = cargoOffset(request, offset, length);
+        return switch (templateId(request, offset + cargo)) {
             case NewOrderDecoder.TEMPLATE_ID,
                     ReplaceOrderDecoder.TEMPLATE_ID,
                     ExtendedOrderDecoder.TEMPLATE_ID,
                     ReplaceStopDecoder.TEMPLATE_ID,
                     ReplaceAccountOrderDecoder.TEMPLATE_ID,
-                    MassQuoteDecoder.TEMPLATE_ID -> length >= DEADLINE_OFFSET + Long.BYTES;
-            default -> false;
+                    MassQuoteDecoder.TEMPLATE_ID ->
+                length >= cargo + DEADLINE_OFFSET + Long.BYTES ? cargo + DEADLINE_OFFSET : 0;
+            default -> 0;
         };
     }
 
     /** Whether a front end may sequence a {@code Shed} in place of this request. A cancel is never shed. */
     public static boolean isSheddable(DirectBuffer request, int offset, int length) {
-        return takesDeadline(request, offset, length);
+        return deadlineField(request, offset, length) != 0;
     }
 
-    public static boolean isCancel(DirectBuffer request, int offset) {
-        int templateId = templateId(request, offset);
+    public static boolean isCancel(DirectBuffer request, int offset, int length) {
+        int templateId = templateId(request, offset + cargoOffset(request, offset, length));
         return templateId == CancelOrderDecoder.TEMPLATE_ID
                 || templateId == MassCancelDecoder.TEMPLATE_ID
                 || templateId == CancelAccountOrderDecoder.TEMPLATE_ID;
@@ -98,8 +112,9 @@ public final class Envelope {
 
     /** Whether it is a reduce-only order. Only the core knows whether it does reduce anything. */
     public static boolean isClose(DirectBuffer request, int offset, int length) {
-        int flag = HEADER_BYTES + NewOrderDecoder.reduceOnlyEncodingOffset();
-        int templateId = templateId(request, offset);
+        int cargo = cargoOffset(request, offset, length);
+        int flag = cargo + HEADER_BYTES + NewOrderDecoder.reduceOnlyEncodingOffset();
+        int templateId = templateId(request, offset + cargo);
         return (templateId == NewOrderDecoder.TEMPLATE_ID || templateId == ExtendedOrderDecoder.TEMPLATE_ID)
                 && length > flag
                 && request.getByte(offset + flag) == Flag.Yes.value();
@@ -118,7 +133,8 @@ public final class Envelope {
     }
 
     public static void setDeadline(MutableDirectBuffer request, int offset, long venueNanos) {
-        request.putLong(offset + DEADLINE_OFFSET, venueNanos, LITTLE_ENDIAN);
+        int cargo = templateId(request, offset) == FixRequestDecoder.TEMPLATE_ID ? FIX_CARGO_OFFSET : 0;
+        request.putLong(offset + cargo + DEADLINE_OFFSET, venueNanos, LITTLE_ENDIAN);
     }
 
     /** Gives an index price or a listing the time at which its price was observed, unless it has one. */
@@ -137,8 +153,7 @@ public final class Envelope {
 
     /** Sets its deadline or its time of observation, if it takes either, to {@link #EXPIRED}. */
     public static void expire(MutableDirectBuffer request, int offset, int length) {
-        int field =
-                takesDeadline(request, offset, length) ? DEADLINE_OFFSET : observationField(request, offset, length);
+        int field = Math.max(deadlineField(request, offset, length), observationField(request, offset, length));
         if (field != 0) {
             request.putLong(offset + field, EXPIRED, LITTLE_ENDIAN);
         }

@@ -2,6 +2,7 @@ package meridian.dropcopy;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.fix.ExecutionReport.Notation;
 import meridian.protocol.sbe.AccessChangingDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.RoleFactory;
@@ -46,16 +48,26 @@ public final class DropCopy implements RoleFactory {
                         ReportCount.TOPIC,
                         readers::count,
                         Notations.TOPIC,
-                        question -> looks.add(question, LISTING_MICROS, DropCopy::notations, Notations::encode)));
+                        question -> looks.add(
+                                question,
+                                LISTING_MICROS,
+                                DropCopy::notations,
+                                found -> Notations.encode(found.notations(), found.delisted()))));
         frontEnds.keepReplaysTo(readers::mayRead);
         return new Publisher(frontEnds.outlets(), looks);
     }
 
-    private static Map<Integer, Notation> notations(Core core) {
+    private record Listed(Map<Integer, Notation> notations, Set<Integer> delisted) {}
+
+    private static Listed notations(Core core) {
+        Set<Integer> delisted = new HashSet<>();
         Map<Integer, Notation> notations = new TreeMap<>();
         for (int id = 1; id <= Core.MAX_INSTRUMENT_ID; id++) {
             InstrumentView instrument = core.instrument(id);
             if (instrument != null) {
+                if (instrument.status() == InstrumentStatus.Delisted) {
+                    delisted.add(id);
+                }
                 Listing listing = instrument.listing();
                 int quoteDecimals = core.asset(listing.quoteAssetId()).decimals();
                 notations.put(
@@ -70,7 +82,7 @@ public final class DropCopy implements RoleFactory {
                 notations.put(Notations.keyOfAsset(id), new Notation(asset.symbol(), 0, 0, asset.decimals()));
             }
         }
-        return notations;
+        return new Listed(notations, delisted);
     }
 
     private record Publisher(Outlets outlets, PacedLooks looks) implements Role {

@@ -7,6 +7,7 @@ import java.util.Set;
 import meridian.protocol.Envelope;
 import meridian.protocol.Quotes;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -73,6 +74,7 @@ public final class Waste {
                     case ReplaceAccountOrderDecoder.TEMPLATE_ID -> ReplaceAccountOrderDecoder.BLOCK_LENGTH;
                     case MassQuoteDecoder.TEMPLATE_ID ->
                         Quotes.blockLength(Math.min(Quotes.MAX_ENTRIES, Quotes.entries(request, offset, length)));
+                    case FixRequestDecoder.TEMPLATE_ID -> Envelope.FIX_CARGO_OFFSET + ExtendedOrderDecoder.BLOCK_LENGTH;
                     default -> NewOrderDecoder.BLOCK_LENGTH;
                 };
     }

@@ -1,6 +1,7 @@
 package meridian.delivery.topics;
 
 import java.util.Map;
+import java.util.Set;
 import meridian.delivery.Question;
 import meridian.protocol.fix.ExecutionReport.Notation;
 import meridian.protocol.sbe.InstrumentReportEncoder;
@@ -14,6 +15,7 @@ public final class Notations {
     private static final int PRICE_DECIMALS = 4;
     private static final int QUANTITY_DECIMALS = 5;
     private static final int QUOTE_DECIMALS = 6;
+    private static final int DELISTED = 7;
     private static final int SYMBOL = 8;
     private static final int ENTRY_BYTES = SYMBOL + Integer.BYTES + InstrumentReportEncoder.symbolLength();
 
@@ -24,7 +26,7 @@ public final class Notations {
         return -assetId;
     }
 
-    public static DirectBuffer encode(Map<Integer, Notation> byKey) {
+    public static DirectBuffer encode(Map<Integer, Notation> byKey, Set<Integer> delisted) {
         UnsafeBuffer answer = new UnsafeBuffer(new byte[byKey.size() * ENTRY_BYTES]);
         int at = 0;
         for (Map.Entry<Integer, Notation> entry : byKey.entrySet()) {
@@ -33,14 +35,19 @@ public final class Notations {
             answer.putByte(at + PRICE_DECIMALS, (byte) notation.priceDecimals());
             answer.putByte(at + QUANTITY_DECIMALS, (byte) notation.quantityDecimals());
             answer.putByte(at + QUOTE_DECIMALS, (byte) notation.quoteDecimals());
+            answer.putByte(at + DELISTED, (byte) (delisted.contains(entry.getKey()) ? 1 : 0));
             answer.putStringAscii(at + SYMBOL, notation.symbol());
             at += ENTRY_BYTES;
         }
         return answer;
     }
 
-    public static void decode(DirectBuffer answer, int offset, int length, Map<Integer, Notation> into) {
+    public static void decode(
+            DirectBuffer answer, int offset, int length, Map<Integer, Notation> into, Set<Integer> delisted) {
         for (int at = offset; at < offset + length; at += ENTRY_BYTES) {
+            if (answer.getByte(at + DELISTED) != 0) {
+                delisted.add(answer.getInt(at));
+            }
             into.put(
                     answer.getInt(at),
                     new Notation(

@@ -71,7 +71,7 @@ public final class ClearingFirms {
 
     public RejectReason onSetSenderCompId(SetSenderCompIdDecoder request) {
         request.getSenderCompId(compId, 0);
-        if (!find(request.sessionId())) {
+        if (!findClearing(request.sessionId())) {
             return RejectReason.UnknownSession;
         }
         if (!isValid(compId)) {
@@ -82,15 +82,28 @@ public final class ClearingFirms {
     }
 
     public void onLogon(ClearingLogonDecoder logon) {
+        boolean isTraders =
+                state.version.finalised() >= 4 && opened.find(logon.sessionId()) && opened.kind() == SessionKind.Trader;
+        if (isTraders && !opened.speaksFix()) {
+            startSpeakingFix(logon);
+        }
         if (!find(logon.sessionId())) {
             return;
         }
         logon.getSenderCompId(compId, 0);
         byte[] fixed = session.senderCompId();
-        boolean accepted = isValid(compId) && (fixed[0] == 0 || Arrays.equals(fixed, compId));
+        boolean resets = isTraders && logon.resets() == Flag.Yes;
+        boolean isInTurn =
+                !isTraders || logon.msgSeqNum() > session.received(); // Or its orders would be asked for again.
+        boolean accepted = isValid(compId) && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
         if (accepted) {
-            if (logon.fixesCompId() == Flag.Yes) {
+            if (isTraders || logon.fixesCompId() == Flag.Yes) {
                 session.setSenderCompId(compId);
+            }
+            if (resets) {
+                session.setReceived(0);
+                session.setResumeLimit(0, 0);
+                state.fixOrigins.put(session.id(), nextNumber() - 1);
             }
             if (session.resumeLimit() != 0) {
                 reports.numberReserved(session, 0); // The gap makes an engine say which number it expects.
@@ -109,7 +122,8 @@ public final class ClearingFirms {
             return;
         }
         boolean hasSession = reservation.logon() == session.logon();
-        if (hasSession && reservation.received() > 0) {
+        long floor = state.sessions.isClearing(session.id()) ? 0 : session.received();
+        if (hasSession && reservation.received() > floor) {
             session.setReceived(reservation.received());
         }
         if (hasSession || reservation.token() < 0) {
@@ -145,7 +159,7 @@ public final class ClearingFirms {
 
     /** 0 unless it is a Clearing session. */
     int firmOf(int sessionId) {
-        return find(sessionId) ? session.firm() : 0;
+        return findClearing(sessionId) ? session.firm() : 0;
     }
 
     private void limitResuming(int id) {
@@ -154,12 +168,26 @@ public final class ClearingFirms {
         }
     }
 
+    private void startSpeakingFix(ClearingLogonDecoder logon) {
+        opened.startSpeakingFix();
+        if (logon.msgSeqNum() > 1) {
+            // The engine may have counted the Logout that refused its first Logon.
+            reports.numberReserved(session.moveTo(logon.sessionId()), 0);
+        }
+        onSessionOpened(logon.sessionId());
+    }
+
+    private boolean findClearing(int id) {
+        return state.sessions.isClearing(id) && find(id);
+    }
+
+    /** A Trader session that speaks FIX is a firm of its own. */
     private boolean find(int id) {
-        boolean isClearing = state.sessions.isClearing(id);
-        if (isClearing) {
+        boolean hasEngine = opened.find(id) && (opened.kind() == SessionKind.Clearing || opened.speaksFix());
+        if (hasEngine) {
             session.moveTo(id);
         }
-        return isClearing;
+        return hasEngine;
     }
 
     private long nextNumber() {

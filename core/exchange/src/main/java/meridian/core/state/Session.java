@@ -18,6 +18,7 @@ public final class Session extends Cursor {
     private static final Column ORDERS_ONLY = LAYOUT.unsigned("ordersOnly", Layout.FLAG_BITS);
     private static final Column OUTDATED = LAYOUT.unsigned("outdated", Layout.FLAG_BITS);
     private static final Column READ_ONLY = LAYOUT.unsigned("readOnly", Layout.FLAG_BITS);
+    private static final Column SPEAKS_FIX = LAYOUT.unsigned("speaksFix", Layout.FLAG_BITS);
     private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
     private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
     private static final Column FIRM_BPS = LAYOUT.unsigned("firmBps", Short.SIZE);
@@ -161,6 +162,15 @@ public final class Session extends Cursor {
 
     public void setOutdated(boolean outdated) {
         set(OUTDATED, outdated);
+    }
+
+    /** Whether a FIX engine has ever logged on to this Trader session. It then has a stream of reports too. */
+    public boolean speaksFix() {
+        return is(SPEAKS_FIX);
+    }
+
+    public void startSpeakingFix() {
+        set(SPEAKS_FIX, true);
     }
 
     public int openOrders() {

@@ -28,6 +28,7 @@ public final class State {
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));
     public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));
+    public final FixOrigins fixOrigins = store.add(new FixOrigins(store));
     public final Listeners listeners = new Listeners(accounts, sessions, logins);
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
     public final StreamEnds feedEnds = store.add(StreamEnds.named("feedEnds", store, timelines));

@@ -41,6 +41,12 @@ public final class Tag {
         return (int) (hash >>> Integer.SIZE);
     }
 
+    void unpack() {
+        for (int at = 0; at < bytes.length; at++) {
+            bytes[at] = (byte) ((words[at / PER_WORD] >>> (at % PER_WORD * CHARACTER_BITS)) & Byte.MAX_VALUE);
+        }
+    }
+
     static void unpack(long word, StringBuilder text) {
         for (long rest = word; rest != 0; rest >>>= CHARACTER_BITS) {
             text.append((char) (rest & ((1 << CHARACTER_BITS) - 1)));

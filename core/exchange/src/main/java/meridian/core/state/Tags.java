@@ -12,6 +12,7 @@ import meridian.core.store.SummedSlabs;
 import meridian.core.view.OwnOrderView;
 import meridian.protocol.sbe.OrderStatus;
 import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.TimeInForce;
 
 /**
@@ -51,6 +52,7 @@ public final class Tags extends PooledTable {
     private final Column[] logical = columns().toArray(Column[]::new);
     private final SummedSlabs nextByRow;
     private final SummedSlabs countByAccount;
+    private final LatestTags latest;
     private int oldest = NONE;
     private int newest = NONE;
     private int count;
@@ -58,6 +60,7 @@ public final class Tags extends PooledTable {
     Tags(State state) {
         super(state.store, LAYOUT);
         this.state = state;
+        this.latest = state.store.add(new LatestTags(state.store));
         this.nextByRow = new SummedSlabs(state.store);
         this.countByAccount = new SummedSlabs(state.store);
     }
@@ -133,11 +136,52 @@ public final class Tags extends PooledTable {
         order.setTag(NONE);
     }
 
+    /** For an order that is being replaced, and will then be saved unless it waits. The old tag ends, and still leads to the {@link #latest}. */
+    public void rename(Order order, Tag tag) {
+        OrderType type = OrderType.get((short) get(checkUnlessTrusting(order.tag()), TYPE));
+        end(order);
+        give(order, type, tag);
+        if (order.isWaiting()) {
+            order.save();
+        }
+        state.footprint.countTags();
+    }
+
     public void onTick() {
         long nowNanos = state.storage.runningNanos(state.venue.nowNanos());
         for (int left = FORGOTTEN_PER_TICK; left > 0 && oldest != NONE && get(check(oldest), DUE) < nowNanos; left--) {
             forgetOldest();
         }
+    }
+
+    /** The last tag that this one's order has had. */
+    public int latest(int row) {
+        return check(latest.getOrDefault(orderId(row), row));
+    }
+
+    /** Gives a cursor that has no row the order of a tag that is no longer open, as it was just before any cancel. */
+    public void recall(int row, Order order) {
+        order.create(
+                orderId(row),
+                getInt(row, ACCOUNT),
+                getInt(row, INSTRUMENT),
+                Sides.of(getInt(row, SELLS)),
+                get(row, PRICE));
+        order.setOrigin(
+                session(row),
+                orderRef(row),
+                TimeInForce.get((short) get(row, TIME_IN_FORCE)),
+                SelfTradeRule.CancelResting);
+        order.addFill(get(row, FILLED), get(row, FILLED_VALUE));
+        order.setOpen(get(row, CANCELLED));
+    }
+
+    /** Fills in the tag's bytes, which are all 0 for {@code NONE}. */
+    public void read(int row, Tag tag) {
+        for (int word = 0; word < Tag.WORDS; word++) {
+            tag.words[word] = row == NONE ? 0 : get(checkUnlessTrusting(row), TEXT[word]);
+        }
+        tag.unpack();
     }
 
     /** Is empty for {@code NONE}. */
@@ -217,6 +261,9 @@ public final class Tags extends PooledTable {
     }
 
     private void index(int row, Tag tag) {
+        if (key(row) != orderId(row) && key(latest(row)) <= key(row)) {
+            latest.put(orderId(row), row);
+        }
         byText.add(row, tag.hash(getInt(row, ACCOUNT)));
         addToCounts(getInt(row, ACCOUNT), 1);
     }
@@ -236,6 +283,9 @@ public final class Tags extends PooledTable {
             oldest = newest = NONE;
         } else {
             oldest = nextByRow.getInt(row);
+        }
+        if (key(row) != orderId(row)) {
+            latest.onForgotten(orderId(row), row);
         }
         byText.remove(row);
         addToCounts(getInt(row, ACCOUNT), -1);

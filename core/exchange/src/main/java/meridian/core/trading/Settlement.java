@@ -108,7 +108,7 @@ final class Settlement {
         Risk.release(ticket, order.open() - execution.quantity());
         order.addFill(execution.quantity(), execution.notional());
 
-        responses.filled(ticket, liquidity, amounts);
+        responses.filled(ticket, execution, liquidity, amounts);
         if (ticket.account.clearingSession() != 0) {
             clearing.filled(ticket.account.clearingSession(), order);
         }

@@ -42,10 +42,11 @@ public final class OwnOrders {
     public OwnOrderView tagged(int accountId, byte[] field) {
         System.arraycopy(field, 0, tag.bytes, 0, tag.bytes.length);
         Tags tags = state.tags;
-        int row = tag.pack() ? tags.find(accountId, tag) : Table.NONE;
-        if (row == Table.NONE) {
+        int found = tag.pack() ? tags.find(accountId, tag) : Table.NONE;
+        if (found == Table.NONE) {
             return null;
         }
+        int row = tags.latest(found);
         return tags.isOpen(row) ? find(accountId, tags.session(row), tags.orderRef(row)) : tags.endedOrder(row);
     }
 

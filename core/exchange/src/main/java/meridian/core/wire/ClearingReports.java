@@ -4,6 +4,7 @@ import static meridian.core.wire.Transcript.head;
 
 import meridian.core.state.Account;
 import meridian.core.state.ClearingSession;
+import meridian.core.state.FixOrigins;
 import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.State;
@@ -13,6 +14,7 @@ import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
+import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.Flag;
 
 /** What clearing firms are told. */
@@ -22,6 +24,7 @@ public final class ClearingReports {
     private final Transcript transcript;
     private final Logins.ClearingCounts counts;
     private final Timelines timelines;
+    private final FixOrigins origins;
     private final ClearingSession recipient;
     private final Outlet<ClearingBalanceChangedEncoder> balanceChanged;
     private final Outlet<ClearingNumberReservedEncoder> reserved;
@@ -34,6 +37,7 @@ public final class ClearingReports {
         transcript = outlets.transcript();
         counts = new Logins.ClearingCounts(state.logins);
         timelines = state.timelines;
+        origins = state.fixOrigins;
         recipient = new ClearingSession(state.clearingSessions);
         balanceChanged = outlets.open(
                 new ClearingBalanceChangedEncoder()::wrapAndApplyHeader, ClearingBalanceChangedEncoder.BLOCK_LENGTH);
@@ -91,9 +95,18 @@ public final class ClearingReports {
                 .received(session.received())
                 .resumeLimit(session.resumeLimit())
                 .reportsKept(session.reportsKept())
+                .origin(origins.of(session.id()))
                 .accepted(accepted ? Flag.Yes : Flag.No)
                 .putSenderCompId(session.senderCompId(), 0);
         answered.send(session.id(), counts.nextNumber());
+    }
+
+    void sendToTrader(int session, Outlet<FixOrderReportEncoder> report) {
+        report.encoder
+                .sinceLastReport(counts.moveTo(session).countSinceLastReport(true))
+                .reportNumber(recipient.moveTo(session).nextReportNumber())
+                .timeline(timelineName());
+        report.send(session, counts.nextNumber());
     }
 
     private long timelineName() {

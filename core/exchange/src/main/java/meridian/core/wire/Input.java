@@ -39,6 +39,31 @@ public final class Input {
     public void load(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         Bytes.putInt64(bytes, KIND, kind.code() | (long) writerId << WRITER * Byte.SIZE);
         Request.copy(payload, offset, length, bytes, HEADER);
+        readHeader(length);
+    }
+
+    /** The template of the request that a {@code FixRequest} carries, or 0 if it carries none. */
+    public int cargoTemplateId() {
+        int cargo = Envelope.cargoOffset(buffer, HEADER, length());
+        return cargo == 0 ? 0 : Envelope.templateId(buffer, HEADER + cargo);
+    }
+
+    /** Puts that request in the place of the {@code FixRequest}, which has been transcribed whole by now. */
+    public void unloadCargo() {
+        int length = length() - Envelope.FIX_CARGO_OFFSET;
+        System.arraycopy(bytes, HEADER + Envelope.FIX_CARGO_OFFSET, bytes, HEADER, length);
+        readHeader(length);
+    }
+
+    public void overwrite(int blockOffset, long value) {
+        Bytes.putInt64(bytes, BLOCK + blockOffset, value);
+    }
+
+    public void copyBlockTo(byte[] fields) {
+        System.arraycopy(bytes, BLOCK, fields, 0, fields.length);
+    }
+
+    private void readHeader(int length) {
         blockLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
         activeLength = version.blockLength(header.templateId());
         templateId = activeLength == ClusterVersions.ABSENT ? 0 : header.templateId();

@@ -2,6 +2,7 @@ package meridian.core.wire;
 
 import static meridian.core.store.Invariant.invariant;
 
+import java.util.Arrays;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
 import meridian.core.state.Version;
@@ -55,6 +56,12 @@ final class Outlet<E> {
     void endAt(int length) {
         blockLength = length;
         Bytes.putInt16(bytes, MessageHeaderEncoder.blockLengthEncodingOffset(), (short) length);
+    }
+
+    /** For a kind of which most fields are 0. */
+    E cleared() {
+        Arrays.fill(bytes, BLOCK, bytes.length, (byte) 0);
+        return encoder;
     }
 
     /** It writes the record's number and time, with which every output begins. */

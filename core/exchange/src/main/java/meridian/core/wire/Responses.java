@@ -43,6 +43,7 @@ public final class Responses {
     static final int LIQUIDITY_BITS = 4;
 
     public final Breach breach;
+    public final FixReports fix;
 
     private final Transcript transcript;
     private final Outlet<ExtendedOrderAcceptedEncoder> extendedAccepted;
@@ -60,7 +61,8 @@ public final class Responses {
     private final Outlet<PositionChangedEncoder> positionChanged;
     private final Outlet<StatementStartEncoder> statementStart;
 
-    Responses(Outlets outlets) {
+    Responses(Outlets outlets, FixReports fix) {
+        this.fix = fix;
         breach = new Breach(outlets.state().version);
         transcript = outlets.transcript();
         extendedAccepted = outlets.open(
@@ -115,6 +117,9 @@ public final class Responses {
                 order.orderRef(),
                 order.price());
         transcript.and(order.open());
+        if (ticket.session.speaksFix()) {
+            fix.accepted(ticket);
+        }
     }
 
     /** For an order that has all its terms, and repeats those of the request that a {@code NewOrder} lacks. */
@@ -140,6 +145,9 @@ public final class Responses {
             accepted.tag(index, request.tag(index));
         }
         send(extendedAccepted, ticket.session);
+        if (ticket.session.speaksFix()) {
+            fix.accepted(ticket);
+        }
     }
 
     /** Must come before the execution's trade and fills, which do not repeat its terms. */
@@ -148,7 +156,7 @@ public final class Responses {
         transcript.add(0, head, execution.id(), execution.price(), execution.quantity());
     }
 
-    public void filled(Ticket ticket, Liquidity liquidity, FillAmounts amounts) {
+    public void filled(Ticket ticket, Execution execution, Liquidity liquidity, FillAmounts amounts) {
         Order order = ticket.order;
         int terms = order.sideCode() << LIQUIDITY_BITS | liquidity.value();
         long head = head(Transcript.FILLED, terms, ticket.session.id(), order.account());
@@ -160,6 +168,9 @@ public final class Responses {
                 order.open());
         transcript.and(amounts.fee, amounts.proceeds);
         transcript.and(amounts.funding, amounts.balance);
+        if (ticket.session.speaksFix()) {
+            fix.filled(ticket, execution, liquidity, amounts.fee);
+        }
     }
 
     public void cancelled(Ticket ticket, long clientOrderId, CancelReason reason) {
@@ -171,6 +182,9 @@ public final class Responses {
                 clientOrderId,
                 ticket.order.orderRef());
         transcript.and(ticket.order.open());
+        if (ticket.session.speaksFix()) {
+            fix.cancelled(ticket, clientOrderId, reason);
+        }
     }
 
     public void replaced(Ticket ticket, long clientOrderId, boolean keptPlace) {
@@ -184,6 +198,9 @@ public final class Responses {
                 order.orderRef());
         transcript.and(order.price(), order.filled() + order.open());
         transcript.and(order.open());
+        if (ticket.session.speaksFix()) {
+            fix.replaced(ticket, clientOrderId);
+        }
     }
 
     public void stopReplaced(Ticket ticket, long clientOrderId, long trigger) {
@@ -198,6 +215,9 @@ public final class Responses {
                 .keptPlace(Flag.No)
                 .triggerPrice(trigger);
         send(stopReplaced, ticket.session);
+        if (ticket.session.speaksFix()) {
+            fix.replaced(ticket, clientOrderId);
+        }
     }
 
     /** @param refusal null if the order goes to the book */
@@ -212,11 +232,15 @@ public final class Responses {
         encoder.buffer().putByte(encoder.offset() + OrderTriggeredEncoder.refusalEncodingOffset(), (byte)
                 (refusal == null ? 0 : refusal.value()));
         send(triggered, ticket.session);
+        if (ticket.session.speaksFix()) {
+            fix.triggered(ticket, refusal);
+        }
     }
 
     public void massCancelled(Session session, long clientOrderId, int count, boolean unfinished) {
         massCancelled.encoder.clientOrderId(clientOrderId).count(count).unfinished(unfinished ? Flag.Yes : Flag.No);
         send(massCancelled, session);
+        fix.massCancelled(session, count);
     }
 
     public void quoteAccepted(Session session, long clientOrderId, MassQuoteDecoder request, long[] results) {

@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.client.SessionConfig;
+import meridian.client.session.Session;
+import meridian.client.session.SessionListener;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.LoginClaim;
-import meridian.delivery.topics.Notations;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
@@ -22,7 +25,6 @@ import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
-import meridian.protocol.fix.ExecutionReport.Notation;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.sbe.ClearingLogonEncoder;
@@ -39,10 +41,12 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The front end for drop copy: a FIX 4.4 acceptor that reports each clearing firm's fills. See docs/drop-copy.md. */
+/** The FIX 4.4 acceptor. It reports each clearing firm's fills (docs/drop-copy.md), and takes traders' orders (docs/fix.md). */
 public final class Clearing extends FrontEnd {
     private static final Logger LOG = LoggerFactory.getLogger(Clearing.class);
-    private static final int MAX_CLIENTS = 256;
+    private static final int MAX_FIRMS = 256;
+    private static final int MAX_TRADERS = 1_024;
+    private static final int VERSION_OF_ORDER_ENTRY = 4;
     private static final long EVENT_INTERVAL_NANOS = SECONDS.toNanos(10);
     /** A firm stays for weeks, and the secret behind its ticket can be replaced meanwhile. */
     private static final long TICKET_INTERVAL_NANOS = SECONDS.toNanos(2);
@@ -51,11 +55,14 @@ public final class Clearing extends FrontEnd {
     private static final long LOG_LINE_NANOS = SECONDS.toNanos(1);
 
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
-    private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
+    private final Node node;
+    private final Network network;
     private final Ingress ingress;
     private final Int2ObjectHashMap<Engine> engines = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<Notation> notations = new Int2ObjectHashMap<>();
+    private final Listings listings;
+    private final Semaphore firmsPlaces = new Semaphore(MAX_FIRMS);
+    private final Semaphore tradersPlaces = new Semaphore(MAX_TRADERS);
     private final UnsafeBuffer request =
             new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ClearingLogonEncoder.BLOCK_LENGTH]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -69,14 +76,17 @@ public final class Clearing extends FrontEnd {
     private final boolean needsTickets;
     private long ticketsRenewedNanos;
     private long lastToken;
-    private boolean awaitsNotations;
 
     public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
         super(
-                new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Engine.MAX_CONNECTIONS),
+                new ClientPort(
+                        node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_FIRMS + MAX_TRADERS, Engine.MAX_CONNECTIONS),
                 network,
                 heartbeat());
+        this.node = node;
+        this.network = network;
         this.ingress = ingress;
+        listings = new Listings(replicas(), clock());
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
         needsTickets = node.cluster().keys().isPresent();
         ticketsRenewedNanos = clock().nanoTime();
@@ -143,11 +153,17 @@ public final class Clearing extends FrontEnd {
     }
 
     void onRejected(Engine engine, long msgSeqNum, boolean forGood) {
+        if (engine.isTraders) {
+            return;
+        }
         reportsRejected.incrementAndGet();
         tell(forGood ? "report_refused" : "report_rejected", engine, "rejected message " + msgSeqNum);
     }
 
     void onEngineAhead(Engine engine, long expectedMsgSeqNum) {
+        if (engine.isTraders) {
+            return;
+        }
         firmsAhead.incrementAndGet();
         tell("firm_ahead", engine, "expects message " + expectedMsgSeqNum + ", which this history has not led it to");
     }
@@ -174,7 +190,8 @@ public final class Clearing extends FrontEnd {
                         .token(token)
                         .msgSeqNum(logon.msgSeqNum())
                         .fixesCompId(logon.lifelong() ? Flag.No : Flag.Yes)
-                        .senderCompId(logon.compId()));
+                        .senderCompId(logon.compId())
+                        .resets(logon.resets() ? Flag.Yes : Flag.No));
     }
 
     void reserve(Engine engine, Reservation reservation) {
@@ -199,17 +216,23 @@ public final class Clearing extends FrontEnd {
         return lastToken;
     }
 
-    /** Null until a replica has been asked. A listing never changes, and is certified before any report on it. */
-    Notation notation(int key) {
-        Notation notation = notations.get(key);
-        if (notation == null && !awaitsNotations) {
-            awaitsNotations = true;
-            replicas().ask(Notations.TOPIC, NO_BODY, (answer, offset, length) -> {
-                awaitsNotations = false;
-                Notations.decode(answer, offset, length, notations);
-            });
-        }
-        return notation;
+    Listings listings() {
+        return listings;
+    }
+
+    /** A trader's requests go to the front ends for orders, as any client's do. */
+    Session openOrderSession(LoginClaim claim, SessionListener listener) {
+        List<InetSocketAddress> desks = node.cluster().serviceAddresses(NodeRole.ORDERS);
+        return new Session(network, clock(), new SessionConfig(desks, claim.sessionId(), claim.password()), listener);
+    }
+
+    boolean takesOrders() {
+        return node.finalVersion() >= VERSION_OF_ORDER_ENTRY;
+    }
+
+    /** Traders and clearing firms have their own places, so neither can keep the other out. */
+    Semaphore placesFor(Logon logon) {
+        return logon.isForOrders() ? tradersPlaces : firmsPlaces;
     }
 
     private static DirectBuffer heartbeat() {

@@ -16,6 +16,7 @@ import meridian.delivery.ReplicaPair;
 import meridian.frontend.common.SharedStream;
 import meridian.platform.Allowance;
 import meridian.protocol.ClearingStream;
+import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -53,6 +54,9 @@ final class Engine {
 
     /** What the sequence demands for a reservation. */
     long ticket;
+
+    /** The operator is not alerted to what a trader's engine does. */
+    boolean isTraders;
 
     /** Of its newest Logon. Null while a renewal is on its way, and once it has been refused. */
     private LoginClaim claim;
@@ -109,6 +113,7 @@ final class Engine {
 
     void onAdmitted(LoginClaim admitted, LoginVerdict verdict) {
         claim = admitted;
+        isTraders = verdict.kind() == SessionKind.Trader;
         if (verdict.ticket() != ticket) {
             awaited.keySet().forEach(token -> toRepeat.add(new Reservation(token, 0, 0)));
             awaited.clear();

@@ -21,6 +21,11 @@ record Era(long base, long last) {
         return new Era(base, base + LAST_MSG_SEQ_NUM);
     }
 
+    /** A trader's engine resets its numbers itself, and they count from where it last did. */
+    static Era from(long origin) {
+        return new Era(origin, Long.MAX_VALUE);
+    }
+
     Era next() {
         return of(last + 1);
     }
@@ -31,6 +36,6 @@ record Era(long base, long last) {
 
     /** Whether a firm that expects a higher MsgSeqNum than this number's has missed the last reset, rather than being ahead. */
     boolean isMissedBy(long expectedMsgSeqNum, long number) {
-        return base > 0 && expectedMsgSeqNum - (number - base) > LENGTH / 2;
+        return base > 0 && last != Long.MAX_VALUE && expectedMsgSeqNum - (number - base) > LENGTH / 2;
     }
 }

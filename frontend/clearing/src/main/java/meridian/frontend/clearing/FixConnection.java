@@ -3,6 +3,7 @@ package meridian.frontend.clearing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
 import meridian.delivery.Asker;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
@@ -20,10 +21,19 @@ import org.agrona.DirectBuffer;
 
 /** One client of the clearing port. It checks the Logon, and leaves the rest to a {@link FixSession}. */
 final class FixConnection extends ClientConnection {
+    /** About 50,000 orders a second. */
+    private static final int TRADERS_READING_SHARE = 20;
+
     private final Clearing clearing;
     private final InetSocketAddress address;
     private final FixReader reader = new FixReader(this::onMessage, this::onGarbled);
     private String compId = Fix.VENUE;
+    private String ownCompId = Fix.VENUE;
+    private boolean mayBeRefusedByLogout;
+
+    /** Those of which it has taken one, or null. */
+    private Semaphore places;
+
     private Logon logon;
     private FixSession session;
     private SessionLayer sessionLayer;
@@ -51,22 +61,34 @@ final class FixConnection extends ClientConnection {
 
     @Override
     protected void onVerdict(LoginVerdict verdict) {
-        if (!verdict.admits() || verdict.kind() != SessionKind.Clearing) {
-            refuseAccess(Tag.PASSWORD, refusal(verdict));
+        if (!verdict.admits() || verdict.kind() != (logon.isForOrders() ? SessionKind.Trader : SessionKind.Clearing)) {
+            boolean isAStrayTrader = verdict.admits() && verdict.kind() == SessionKind.Trader;
+            refuseAccess(
+                    Tag.PASSWORD,
+                    refusal(verdict) + (isAStrayTrader ? ": a trader logs on to TargetCompID " + Fix.ORDERS : ""));
             return;
         }
-        String whyNot = logon.fault() != null ? logon.fault() : takePlace();
+        String whyNot = logon.fault() != null ? logon.fault() : takePlaceOfItsKind();
         if (whyNot != null) {
             refuse(whyNot);
             return;
         }
-        InboundNumbers inbound = new InboundNumbers(logon.msgSeqNum());
+        InboundNumbers inbound = new InboundNumbers(logon.msgSeqNum(), logon.isForOrders());
         if (logon.isForRecovery()) {
             session = new RecoverySession(this, clearing, claim().sessionId(), logon);
         } else {
             Engine engine = clearing.engine(claim().sessionId());
             engine.onAdmitted(claim(), verdict);
-            session = new DropCopySession(this, clearing, engine, logon, inbound);
+            session = logon.isForOrders()
+                    ? new TradingSession(
+                            this,
+                            clearing,
+                            engine,
+                            logon,
+                            inbound,
+                            new OrderFlow(this, clearing, claim(), inbound),
+                            verdict.accountId())
+                    : new DropCopySession(this, clearing, engine, logon, inbound);
         }
         sessionLayer = new SessionLayer(logon, inbound, session);
         showPassword();
@@ -105,6 +127,11 @@ final class FixConnection extends ClientConnection {
     }
 
     @Override
+    protected int readingShare() {
+        return session instanceof TradingSession ? TRADERS_READING_SHARE : 1;
+    }
+
+    @Override
     protected void drop(Notice.Code code, String reason) {
         if (mustBeHeardOut() && (code == Notice.Code.SLOW_READER || code == Notice.Code.CUT_OFF)) {
             refuse(reason);
@@ -117,6 +144,7 @@ final class FixConnection extends ClientConnection {
 
     @Override
     protected void onClosed() {
+        giveBackPlace();
         if (session != null) {
             session.stop();
         }
@@ -128,17 +156,21 @@ final class FixConnection extends ClientConnection {
 
     /** Ends the session at once, with a message that no engine counts. */
     void refuse(String reason) {
-        end(refusalOf(reason), reason);
+        end(hearsOfLogouts() ? unnumberedLogout(reason, sendingNanos()) : refusalOf(reason), reason);
     }
 
     /** The same for a Logon that this field will keep out at every front end. */
     void refuseAccess(int tag, String reason) {
-        end(refusalOf(reason).integer(Tag.REF_TAG_ID, tag), reason);
+        if (hearsOfLogouts()) {
+            refuse(reason);
+        } else {
+            end(refusalOf(reason).integer(Tag.REF_TAG_ID, tag), reason);
+        }
     }
 
     /** The same with a Logout, which engines show to their application. Some count it, so it is only for one that is too far on already. */
     void logOutUnnumbered(String reason, long sendingNanos) {
-        end(newWriter().begin(Fix.LOGOUT, Fix.NO_NUMBER, sendingNanos).text(Tag.TEXT, reason), reason);
+        end(unnumberedLogout(reason, sendingNanos), reason);
     }
 
     /** Nothing more is sent. */
@@ -146,6 +178,7 @@ final class FixConnection extends ClientConnection {
         if (mustBeHeardOut()) {
             session.stop();
             retire();
+            giveBackPlace();
             clearing.engine(claim().sessionId()).awaitClose(this);
         } else {
             close();
@@ -157,7 +190,7 @@ final class FixConnection extends ClientConnection {
     }
 
     FixWriter newWriter() {
-        return new FixWriter(logon == null ? Fix.VENUE : logon.targetCompId(), compId);
+        return new FixWriter(ownCompId, compId);
     }
 
     boolean hasFallenSilent(long nowNanos) {
@@ -185,6 +218,8 @@ final class FixConnection extends ClientConnection {
             close();
         } else if (logon == null) {
             compId = message.identifier(Tag.SENDER_COMP_ID);
+            ownCompId = message.type() == Fix.LOGON ? message.identifier(Tag.TARGET_COMP_ID) : Fix.VENUE;
+            mayBeRefusedByLogout = Logon.mayBeRefusedByLogout(message);
             logon = Logon.read(message);
             logIn(message.text(Tag.USERNAME), message.text(Tag.PASSWORD));
         } else if (loggedIn()) {
@@ -209,6 +244,38 @@ final class FixConnection extends ClientConnection {
             send(lastMessage);
             leave();
         }
+    }
+
+    /** Returns why it cannot, or null. */
+    private String takePlaceOfItsKind() {
+        if (logon.isForOrders() && !clearing.takesOrders()) {
+            return "order entry by FIX opens once cluster version 4 is final";
+        }
+        if (!clearing.placesFor(logon).tryAcquire()) {
+            return "this front end is full; use another";
+        }
+        places = clearing.placesFor(logon);
+        return takePlace();
+    }
+
+    private void giveBackPlace() {
+        if (places != null) {
+            places.release();
+            places = null;
+        }
+    }
+
+    private boolean hearsOfLogouts() {
+        return loggedIn() ? logon.targetSubId().equals(Fix.LOGOUTS) : mayBeRefusedByLogout;
+    }
+
+    private long sendingNanos() {
+        long venueNanos = clearing.replicas().venueNanos();
+        return logon == null || loggedIn() ? venueNanos : logon.answerTimeNanos(venueNanos);
+    }
+
+    private FixWriter unnumberedLogout(String reason, long sendingNanos) {
+        return newWriter().begin(Fix.LOGOUT, Fix.NO_NUMBER, sendingNanos).text(Tag.TEXT, reason);
     }
 
     private FixWriter refusalOf(String reason) {

@@ -23,6 +23,9 @@ interface FixSession {
     /** A new message has come that is no rejection. It is told before anything else about that message. */
     default void onHeard() {}
 
+    /** The session layer has finished with a message, whatever became of it. */
+    default void afterMessage() {}
+
     default void onHeartbeat(String testRequestId) {}
 
     /** A Reject or a BusinessMessageReject. */

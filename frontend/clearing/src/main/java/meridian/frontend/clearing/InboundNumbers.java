@@ -5,6 +5,9 @@ final class InboundNumbers {
     /** An engine reads its store for each one that is asked for. So many cover 18 hours of Logons that nobody answered. */
     private static final int MOST_ASKED_FOR = 1 << 16;
 
+    /** Whether no number may be passed over, because it may be an order's. */
+    private final boolean needsAll;
+
     private long last;
     private boolean mayStartAgain;
 
@@ -13,7 +16,8 @@ final class InboundNumbers {
     private long lastMissed;
     private long lastAskedFor;
 
-    InboundNumbers(long logon) {
+    InboundNumbers(long logon, boolean needsAll) {
+        this.needsAll = needsAll;
         last = logon;
     }
 
@@ -33,7 +37,7 @@ final class InboundNumbers {
         if (firstMissed > lastMissed || firstMissed <= lastAskedFor) {
             return null;
         }
-        firstMissed = Math.max(firstMissed, lastMissed + 1 - MOST_ASKED_FOR);
+        firstMissed = needsAll ? firstMissed : Math.max(firstMissed, lastMissed + 1 - MOST_ASKED_FOR);
         lastAskedFor = lastMissed;
         return SessionMessage.resendRequest(firstMissed, lastMissed);
     }
@@ -57,8 +61,23 @@ final class InboundNumbers {
     /** For a message that is sent again, and stands for the numbers up to but not including the next. */
     boolean takeIfMissed(long number, long next) {
         boolean wasMissed = number <= lastMissed && next > firstMissed;
-        firstMissed = wasMissed ? next : firstMissed;
+        firstMissed = wasMissed && (number <= firstMissed || !needsAll) ? next : firstMissed;
         return wasMissed;
+    }
+
+    /** For a message beyond a gap for which there is no room. It is asked for once the gap has been filled. */
+    void miss(long number) {
+        lastMissed = Math.max(lastMissed, number);
+    }
+
+    boolean hasGap() {
+        return firstMissed <= lastMissed;
+    }
+
+    /** For when a part of the answer was garbled too. */
+    SessionMessage askAgain() {
+        lastAskedFor = 0;
+        return askForGap();
     }
 
     void skipTo(long next) {

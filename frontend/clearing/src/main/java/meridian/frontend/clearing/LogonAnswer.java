@@ -14,7 +14,8 @@ record LogonAnswer(
         String senderCompId,
         long received,
         long resumeLimit,
-        long reportsKept) {
+        long reportsKept,
+        long origin) {
     /** Null if the message is of another kind. */
     static LogonAnswer read(long number, DirectBuffer message, int offset) {
         if (Envelope.templateId(message, offset) != ClearingLogonAnsweredDecoder.TEMPLATE_ID) {
@@ -29,6 +30,7 @@ record LogonAnswer(
                 answer.senderCompId(),
                 answer.received(),
                 answer.resumeLimit(),
-                answer.reportsKept());
+                answer.reportsKept(),
+                Math.max(0, answer.origin()));
     }
 }

@@ -3,6 +3,7 @@ package meridian.frontend.clearing;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.protocol.ClearingStream;
@@ -32,6 +33,10 @@ final class ReportStream {
     private final Engine engine;
     private final Logon logon;
     private final InboundNumbers inbound;
+
+    /** How far the engine's messages have been acted on. */
+    private final LongSupplier actedOn;
+
     private final FixWriter writer;
     private final ReportWriter reports;
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
@@ -79,16 +84,23 @@ final class ReportStream {
         DONE
     }
 
-    ReportStream(FixConnection connection, Clearing clearing, Engine engine, Logon logon, InboundNumbers inbound) {
+    ReportStream(
+            FixConnection connection,
+            Clearing clearing,
+            Engine engine,
+            Logon logon,
+            InboundNumbers inbound,
+            LongSupplier actedOn) {
         this.connection = connection;
         this.clearing = clearing;
         this.engine = engine;
         this.logon = logon;
         this.inbound = inbound;
+        this.actedOn = actedOn;
         writer = connection.newWriter();
         reports = new ReportWriter(clearing);
         reservedAtNanos = clearing.clock().nanoTime() - RESERVATION_SPACING_NANOS;
-        waiting.add(SessionMessage.logon(logon.heartbeatSeconds(), false));
+        waiting.add(SessionMessage.logon(logon.heartbeatSeconds(), logon.resets()));
         engine.connections.add(this);
     }
 
@@ -103,6 +115,16 @@ final class ReportStream {
 
     boolean started() {
         return highestSent > 0;
+    }
+
+    /** Once it has started: the number of the stream that answered the Logon. */
+    long logonNumber() {
+        return answer.number();
+    }
+
+    /** Likewise. It is 0 while anything is still to be sent, or sent again. */
+    long lastMsgSeqNum() {
+        return cursor.isBehind() ? 0 : highestSent - era.base();
     }
 
     boolean hasSentReports() {
@@ -167,7 +189,7 @@ final class ReportStream {
         if (hopeless || !repeats.owe(original)) {
             return false;
         }
-        engine.repeat(new Reservation(-original, answer.number(), inbound.received()));
+        engine.repeat(new Reservation(-original, answer.number(), actedOn.getAsLong()));
         return true;
     }
 
@@ -225,7 +247,7 @@ final class ReportStream {
             clearing.logOn(engine, token, logon);
         } else {
             clearing.reserve(
-                    engine, new Reservation(token, answer.number(), engine.owesRepeats() ? 0 : inbound.received()));
+                    engine, new Reservation(token, answer.number(), engine.owesRepeats() ? 0 : actedOn.getAsLong()));
         }
         return 1;
     }
@@ -237,6 +259,11 @@ final class ReportStream {
     }
 
     private void answerLogon() {
+        if (!answer.accepted() && answer.senderCompId().equals(logon.compId())) {
+            connection.refuse("MsgSeqNum too low, expecting " + (answer.received() + 1) + " but received "
+                    + logon.msgSeqNum() + ": if your numbers are lost, log on with ResetSeqNumFlag");
+            return;
+        }
         if (!answer.accepted()) {
             connection.refuseAccess(
                     Tag.SENDER_COMP_ID,
@@ -247,8 +274,8 @@ final class ReportStream {
         long number = answer.number();
         long noted = engine.takeExpected();
         long expected = logon.nextExpected() != 0 ? logon.nextExpected() : noted;
-        loggedOnInEarlierEra = logon.eraOf(number).isMissedBy(expected, number);
-        era = loggedOnInEarlierEra ? Era.of(number).previous() : logon.eraOf(number);
+        loggedOnInEarlierEra = logon.eraOf(number, answer).isMissedBy(expected, number);
+        era = loggedOnInEarlierEra ? Era.of(number).previous() : logon.eraOf(number, answer);
         resumption = new Resumption(connection, clearing, engine, logon, answer);
         long claimed = loggedOnInEarlierEra ? Math.min(expected, Era.LAST_MSG_SEQ_NUM + 1) : logon.nextExpected();
         if (claimed != 0 && !resumption.onExpects(era, claimed)) {

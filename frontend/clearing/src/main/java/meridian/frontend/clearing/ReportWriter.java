@@ -7,8 +7,10 @@ import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.fix.TraderReport;
 import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.FixOrderReportDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 
@@ -19,7 +21,8 @@ final class ReportWriter {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ClearingFillDecoder fill = new ClearingFillDecoder();
     private final ClearingBalanceChangedDecoder change = new ClearingBalanceChangedDecoder();
-    private boolean isFill;
+    private final FixOrderReportDecoder order = new FixOrderReportDecoder();
+    private int template;
     private ExecutionReport.Notation notation;
 
     ReportWriter(Clearing clearing) {
@@ -39,27 +42,34 @@ final class ReportWriter {
 
     /** Takes up the report that the other methods write. Returns false if it must wait for an answer from a replica. */
     boolean load(DirectBuffer report, int offset) {
-        isFill = header.wrap(report, offset).templateId() == ClearingFillDecoder.TEMPLATE_ID;
-        notation = clearing.notation(
-                isFill
-                        ? fill.wrapAndApplyHeader(report, offset, header).instrumentId()
-                        : Notations.keyOfAsset(change.wrapAndApplyHeader(report, offset, header)
-                                .assetId()));
+        template = header.wrap(report, offset).templateId();
+        int key = switch (template) {
+            case ClearingFillDecoder.TEMPLATE_ID ->
+                fill.wrapAndApplyHeader(report, offset, header).instrumentId();
+            case FixOrderReportDecoder.TEMPLATE_ID ->
+                order.wrapAndApplyHeader(report, offset, header).instrumentId();
+            default ->
+                Notations.keyOfAsset(
+                        change.wrapAndApplyHeader(report, offset, header).assetId());
+        };
+        notation = key == 0 ? TraderReport.NO_INSTRUMENT : clearing.listings().notation(key);
         return notation != null;
     }
 
     /** The caller may then add to the header. */
     FixWriter begin(FixWriter writer, long msgSeqNum, long sendingNanos) {
-        return isFill
-                ? writer.begin(Fix.EXECUTION_REPORT, msgSeqNum, sendingNanos)
-                : writer.begin(Fix.COLLATERAL_REPORT, msgSeqNum, sendingNanos);
+        return switch (template) {
+            case ClearingFillDecoder.TEMPLATE_ID -> writer.begin(Fix.EXECUTION_REPORT, msgSeqNum, sendingNanos);
+            case FixOrderReportDecoder.TEMPLATE_ID -> writer.begin(TraderReport.type(order), msgSeqNum, sendingNanos);
+            default -> writer.begin(Fix.COLLATERAL_REPORT, msgSeqNum, sendingNanos);
+        };
     }
 
     FixWriter writeBody(FixWriter writer) {
-        if (isFill) {
-            ExecutionReport.write(fill, notation, writer);
-        } else {
-            CollateralReport.write(change, notation.symbol(), notation.quoteDecimals(), writer);
+        switch (template) {
+            case ClearingFillDecoder.TEMPLATE_ID -> ExecutionReport.write(fill, notation, writer);
+            case FixOrderReportDecoder.TEMPLATE_ID -> TraderReport.write(order, notation, writer);
+            default -> CollateralReport.write(change, notation.symbol(), notation.quoteDecimals(), writer);
         }
         return writer;
     }

@@ -94,7 +94,7 @@ final class Resumption {
     }
 
     private String cause() {
-        long highest = limit() - logon.eraOf(limit()).base();
+        long highest = limit() - logon.eraOf(limit(), answer).base();
         if (answer.resumeLimit() == 0 || answer.reportsKept() < 0) {
             return "you expect a number that this session has not reached. Set it to the one after the last that you have"
                     + " had from this session, which is at most " + highest;

@@ -40,6 +40,7 @@ final class SessionLayer {
         } catch (FixFormatException flaw) {
             reject(message, number, flaw);
         }
+        session.afterMessage();
         SessionMessage question = inbound.askForGap();
         if (question != null) {
             session.send(question);

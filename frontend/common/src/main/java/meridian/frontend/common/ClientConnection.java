@@ -99,6 +99,11 @@ public abstract class ClientConnection {
         return false;
     }
 
+    /** How many times as much it may send as a client that only subscribes and asks. */
+    protected int readingShare() {
+        return 1;
+    }
+
     /** Whether what the client has sent matters even once it has gone. */
     protected boolean mustBeHeardOut() {
         return false;
@@ -257,7 +262,7 @@ public abstract class ClientConnection {
 
     final void receive(DirectBuffer frame, int offset, int length) {
         heardAtNanos = frontEnd.clock().nanoTime();
-        long costNanos = FRAME_COST_NANOS + length * BYTE_COST_NANOS;
+        long costNanos = (FRAME_COST_NANOS + length * BYTE_COST_NANOS) / readingShare();
         if (!placed && !retired && (spentAsStrangerNanos += costNanos) > STRANGERS_ALLOWANCE_NANOS) {
             drop(Notice.Code.PROTOCOL_ERROR, "too much was sent before the login was accepted");
             return;

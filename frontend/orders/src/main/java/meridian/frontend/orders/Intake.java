@@ -147,8 +147,15 @@ final class Intake {
     }
 
     /** Has the sequence reject an order unseen. */
-    void shed(int sessionId, int epoch, long clientOrderId) {
-        request(sessionId, epoch, scratch, 0, Envelope.writeShed(scratch, 0, clientOrderId));
+    void shed(int sessionId, int epoch, DirectBuffer order, int offset, int length) {
+        int cargo = Envelope.cargoOffset(order, offset, length);
+        scratch.putBytes(0, order, offset, cargo);
+        request(
+                sessionId,
+                epoch,
+                scratch,
+                0,
+                cargo + Envelope.writeShed(scratch, cargo, Envelope.requestId(order, offset)));
         shed++;
     }
 

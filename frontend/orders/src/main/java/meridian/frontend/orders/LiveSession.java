@@ -92,8 +92,9 @@ final class LiveSession {
         } else {
             flow.onRequest(request, offset, length);
         }
+        int cargo = Envelope.cargoOffset(request, offset, length);
         int waste = Waste.unitsOfPadding(request, offset, length, connection.runsTheVenue())
-                + (Envelope.isShed(Envelope.templateId(request, offset), length) ? 1 : 0);
+                + (Envelope.isShed(Envelope.templateId(request, offset + cargo), length - cargo) ? 1 : 0);
         if (waste != 0) {
             flow.countWaste(waste);
         }

@@ -114,7 +114,7 @@ final class RequestFlow {
         if (inFlight < OrderEntry.CLOSES_IN_WINDOW && Envelope.isClose(request, offset, length)) {
             return intake.admission().size();
         }
-        return inFlight == 0 && Envelope.isCancel(request, offset) ? RESERVE : 0;
+        return inFlight == 0 && Envelope.isCancel(request, offset, length) ? RESERVE : 0;
     }
 
     private void keep(DirectBuffer request, int offset, int length) {
@@ -149,7 +149,7 @@ final class RequestFlow {
     }
 
     boolean oldestIsCancel() {
-        return Envelope.isCancel(backlog.oldest(), backlog.oldestOffset());
+        return Envelope.isCancel(backlog.oldest(), backlog.oldestOffset(), backlog.oldestLength());
     }
 
     /** A cancel or a close is sent however late it is. So is an order that has expired, for its rejection to say so. */
@@ -164,7 +164,7 @@ final class RequestFlow {
             intake.admission().window().onShed();
         }
         if (late && isOrder && !expired && !backlog.oldestIsSpared()) {
-            intake.shed(sessionId, epoch, Envelope.requestId(request, offset));
+            intake.shed(sessionId, epoch, request, offset, length);
         } else {
             intake.request(sessionId, epoch, request, offset, length);
         }

@@ -7,11 +7,11 @@ import meridian.protocol.sbe.Side;
 
 /** Both directions of the mapping between a clearing fill and a FIX ExecutionReport; see docs/drop-copy.md. */
 public final class ExecutionReport {
-    private static final char TRADE = 'F';
-    private static final char PARTIALLY_FILLED = '1';
-    private static final char FILLED = '2';
+    static final char TRADE = 'F';
+    static final char PARTIALLY_FILLED = '1';
+    static final char FILLED = '2';
     private static final char EXCHANGE_SYMBOL = '8';
-    private static final char ABSOLUTE = '3';
+    static final char ABSOLUTE = '3';
     private static final int ADDED_LIQUIDITY = 1;
     private static final int REMOVED_LIQUIDITY = 2;
     private static final int EXTRA_AVERAGE_DECIMALS = 4;
@@ -38,11 +38,8 @@ public final class ExecutionReport {
                 .character(Tag.SECURITY_ID_SOURCE, EXCHANGE_SYMBOL)
                 .integer(Tag.SIDE, fill.sideRaw())
                 .decimal(Tag.LAST_PX, fill.price(), priceDecimals)
-                .decimal(Tag.LAST_QTY, fill.quantity(), quantityDecimals)
-                .decimal(Tag.LEAVES_QTY, fill.openQuantity(), quantityDecimals)
-                .decimal(Tag.CUM_QTY, fill.filledQuantity(), quantityDecimals)
-                .decimal(Tag.AVG_PX, averagePrice(fill, notation), priceDecimals + EXTRA_AVERAGE_DECIMALS)
-                .decimal(Tag.GROSS_TRADE_AMT, fill.filledValue(), notation.quoteDecimals())
+                .decimal(Tag.LAST_QTY, fill.quantity(), quantityDecimals);
+        writeProgress(fill.openQuantity(), fill.filledQuantity(), fill.filledValue(), notation, report)
                 .decimal(Tag.COMMISSION, fill.fee(), notation.quoteDecimals())
                 .character(Tag.COMM_TYPE, ABSOLUTE)
                 .time(Tag.TRANSACT_TIME, fill.time());
@@ -52,10 +49,22 @@ public final class ExecutionReport {
                     .decimal(Tag.NET_MONEY, fill.proceeds() - fill.funding() - fill.fee(), notation.quoteDecimals())
                     .decimal(Tag.END_CASH, fill.balance(), notation.quoteDecimals());
         }
-        switch (fill.liquidity()) {
+        writeLiquidity(fill.liquidity(), report);
+    }
+
+    static FixWriter writeProgress(long open, long filled, long filledValue, Notation notation, FixWriter report) {
+        long average = filled == 0 ? 0 : averagePrice(filled, filledValue, notation);
+        return report.decimal(Tag.LEAVES_QTY, open, notation.quantityDecimals())
+                .decimal(Tag.CUM_QTY, filled, notation.quantityDecimals())
+                .decimal(Tag.AVG_PX, average, notation.priceDecimals() + EXTRA_AVERAGE_DECIMALS)
+                .decimal(Tag.GROSS_TRADE_AMT, filledValue, notation.quoteDecimals());
+    }
+
+    static void writeLiquidity(Liquidity liquidity, FixWriter report) {
+        switch (liquidity) {
             case Maker -> report.integer(Tag.LAST_LIQUIDITY_IND, ADDED_LIQUIDITY);
             case Taker -> report.integer(Tag.LAST_LIQUIDITY_IND, REMOVED_LIQUIDITY);
-            default -> report.text(Tag.TEXT, fill.liquidity().name());
+            default -> report.text(Tag.TEXT, liquidity.name());
         }
     }
 
@@ -92,10 +101,9 @@ public final class ExecutionReport {
     }
 
     /** By long division, because the value with all the average's decimals may not fit in 64 bits. */
-    private static long averagePrice(ClearingFillDecoder fill, Notation notation) {
-        long quantity = fill.filledQuantity();
-        long average = fill.filledValue() / quantity;
-        long remainder = fill.filledValue() % quantity;
+    private static long averagePrice(long quantity, long value, Notation notation) {
+        long average = value / quantity;
+        long remainder = value % quantity;
         int decimals = notation.quoteDecimals() - notation.quantityDecimals();
         int wanted = notation.priceDecimals() + EXTRA_AVERAGE_DECIMALS;
         for (; decimals < wanted; decimals++) {

@@ -13,6 +13,9 @@ public final class Fix {
     /** The CompID of the session in which a firm fetches reports by their numbers. */
     public static final String RECOVERY = "MERIDIAN-RECOVERY";
 
+    /** The CompID of order entry. */
+    public static final String ORDERS = "MERIDIAN-ORDERS";
+
     /** How the Text of a Logout begins when the engine expects a number that this history cannot have led it to. */
     public static final String CANNOT_RESUME = "cannot resume: ";
 
@@ -26,7 +29,14 @@ public final class Fix {
     public static final char SEQUENCE_RESET = '4';
     public static final char LOGOUT = '5';
     public static final char EXECUTION_REPORT = '8';
+    public static final char ORDER_CANCEL_REJECT = '9';
     public static final char LOGON = 'A';
+    public static final char NEW_ORDER_SINGLE = 'D';
+    public static final char ORDER_CANCEL_REQUEST = 'F';
+    public static final char ORDER_CANCEL_REPLACE_REQUEST = 'G';
+    public static final char ORDER_STATUS_REQUEST = 'H';
+    public static final char ORDER_MASS_CANCEL_REQUEST = 'q';
+    public static final char ORDER_MASS_CANCEL_REPORT = 'r';
     public static final char BUSINESS_REJECT = 'j';
     public static final String COLLATERAL_REPORT = "BA";
     public static final String REPORT_REQUEST = "AD";
@@ -43,6 +53,9 @@ public final class Fix {
 
     /** The TargetSubID of a Logon whose sender counts in 64 bits and rejects no report. Its numbers are never reset. */
     public static final String LIFELONG = "LIFELONG";
+
+    /** The TargetSubID of a Logon whose sender does not count a Logout that has the wrong number, and so can be refused with one. */
+    public static final String LOGOUTS = "LOGOUTS";
 
     /** On the Reject that ends a connection out of turn. Some engines count a Logout whatever its number, and skip a report. */
     public static final long NO_NUMBER = 0;

@@ -1,14 +1,16 @@
 package meridian.protocol.fix;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * A received message, valid until the reader's next one. Asking for a field that is missing or malformed throws {@link
- * FixFormatException}. Tags above 1,023 are ignored, and of a repeated tag the last counts.
+ * FixFormatException}. Tags above 1,023 are read only by {@link #laterField}, and of a repeated tag the last counts.
  */
 public final class FixMessage {
     private static final int TAGS = 1024;
@@ -24,6 +26,9 @@ public final class FixMessage {
     private long generation;
     private int emptyTag;
 
+    /** Where the value of each tag above the indexed ones starts. */
+    private final Int2IntHashMap laterStarts = new Int2IntHashMap(-1);
+
     FixMessage(byte[] bytes) {
         this.bytes = bytes;
     }
@@ -31,6 +36,9 @@ public final class FixMessage {
     /** Finds the fields of a body that is known to end with a separator. Returns false if it is garbled. */
     boolean index(int from, int to) {
         generation++;
+        if (!laterStarts.isEmpty()) {
+            laterStarts.clear();
+        }
         emptyTag = FixFormatException.NO_TAG;
         int at = from;
         while (at < to) {
@@ -52,6 +60,8 @@ public final class FixMessage {
                 starts[tag] = start;
                 ends[tag] = at;
                 seenIn[tag] = generation;
+            } else {
+                laterStarts.put(tag, start);
             }
             at++;
         }
@@ -89,6 +99,39 @@ public final class FixMessage {
     public String text(int tag) {
         int start = startOf(tag);
         return new String(bytes, start, ends[tag] - start, StandardCharsets.US_ASCII);
+    }
+
+    /** For a tag that FIX 4.4 lacks. It is empty if the message has none. */
+    public String laterField(int tag) {
+        int start = laterStarts.get(tag);
+        int end = start;
+        while (end >= 0 && bytes[end] != Fix.SEPARATOR) {
+            end++;
+        }
+        return start < 0 ? "" : new String(bytes, start, end - start, StandardCharsets.US_ASCII);
+    }
+
+    public char character(int tag) {
+        int start = startOf(tag);
+        if (ends[tag] != start + 1) {
+            throw malformed(tag);
+        }
+        return (char) bytes[start];
+    }
+
+    /** A number that is not negative, as FIX writes it: digits with at most one point, and no exponent. */
+    public BigDecimal decimal(int tag) {
+        String text = identifier(tag);
+        for (int at = starts[tag]; at < ends[tag]; at++) {
+            if (!isDigit(bytes[at]) && bytes[at] != '.') {
+                throw malformed(tag);
+            }
+        }
+        try {
+            return new BigDecimal(text);
+        } catch (NumberFormatException e) {
+            throw malformed(tag);
+        }
     }
 
     /** A text that is short enough to be sent back. */
@@ -164,13 +207,20 @@ public final class FixMessage {
         return parsedEpochSecond;
     }
 
+    /** A UTC timestamp of any precision, in milliseconds since the epoch. */
+    public long epochMilli(int tag) {
+        int point = startOf(tag) + SECOND_BYTES;
+        return requiredEpochSecond(tag) * 1_000
+                + (ends[tag] < point + 4 ? 0 : digits(tag, point + 1, point + 4, false));
+    }
+
     /** A UTC timestamp with milliseconds, in nanoseconds since the epoch. */
     public long time(int tag) {
         int point = startOf(tag) + SECOND_BYTES;
         if (ends[tag] != point + 4) {
             throw malformed(tag);
         }
-        return requiredEpochSecond(tag) * 1_000_000_000 + digits(tag, point + 1, ends[tag], false) * 1_000_000;
+        return epochMilli(tag) * 1_000_000;
     }
 
     private long digits(int tag, int from, int to, boolean skipPoint) {

@@ -109,6 +109,8 @@ public final class KnownVersions {
             .withMessage(SetFeeTierEncoder.TEMPLATE_ID)
             .withMessage(SetAccountTierEncoder.TEMPLATE_ID)
             // FIX order entry.
+            .withState("session.speaksFix")
+            .withState("fixOrigin")
             .withMessage(FixRequestEncoder.TEMPLATE_ID)
             .withMessage(FixOrderReportEncoder.TEMPLATE_ID)
             .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.resetsEncodingOffset())

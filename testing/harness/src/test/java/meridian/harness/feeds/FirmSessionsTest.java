@@ -141,7 +141,9 @@ class FirmSessionsTest extends DropCopyScene {
         firm.link.flush();
 
         venue.runUntil("the end", () -> firm.heard.contains("closed"));
-        assertThat(firm.heard.get(0)).startsWith("0 3").contains(reason);
+        assertThat(firm.heard.get(0))
+                .startsWith(reason.contains("TargetCompID") ? "0 5" : "0 3")
+                .contains(reason);
         assertThat(venue.frontEnds.get(0).admin.status()).containsEntry("logons_refused", 1L);
     }
 }

@@ -21,13 +21,14 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.Credential;
+import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quickfix.Session;
 import quickfix.fix44.NewOrderSingle;
 import quickfix.fix44.TestRequest;
 
-/** The command and the settings in docs/drop-copy.md, as they stand, against a cluster with keys. */
+/** The command and the settings in docs/drop-copy.md and docs/fix.md, as they stand, against a cluster with keys. */
 class FixSampleTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int FIRM = 30;
@@ -49,6 +50,8 @@ class FixSampleTest {
                         .join();
                 operator.openAccount(10, FIRM, 1, 0).join();
                 operator.deposit(10, USD, 125, 1).join();
+                operator.openSession(10, SessionKind.Trader, 10, false, 0, 1, Credential.of(PASSWORD))
+                        .join();
             }
             NodeConfig frontEnd = cluster.config().nodes(NodeRole.CLEARING).get(0);
             List<InetSocketAddress> address = List.of(frontEnd.serviceAddress(NodeRole.CLEARING));
@@ -61,6 +64,13 @@ class FixSampleTest {
                         () -> Await.unless(!firm.balanceChanges().isEmpty(), "none"));
                 assertThat(firm.balanceChanges()).containsExactly("Deposit 1.25 USD");
                 skipNumbersAndSendAnOrder(firm);
+            }
+
+            Map<String, String> trading = new HashMap<>(settings);
+            trading.putAll(settingsIn(Files.readAllLines(Path.of("../../docs/fix.md"))));
+            try (StockTrader trader = new StockTrader(address, 10, PASSWORD, directory, trading).loggedOn()) {
+                trader.send("35=q|11=all|530=7");
+                trader.expect("35=r|11=all|531=7|533=0");
             }
 
             settings.put("TargetCompID", "Meridian");
@@ -106,6 +116,13 @@ class FixSampleTest {
                         .waitFor())
                 .isZero();
 
+        Map<String, String> settings = settingsIn(page);
+        settings.compute(
+                "SocketTrustStore", (key, file) -> authorities.resolve(file).toString());
+        return settings;
+    }
+
+    private static Map<String, String> settingsIn(List<String> page) {
         Map<String, String> settings = new HashMap<>();
         page.stream()
                 .skip(page.indexOf("[SESSION]") + 1L)
@@ -113,8 +130,6 @@ class FixSampleTest {
                 .filter(line -> !line.startsWith("SocketConnect"))
                 .map(line -> line.split("=", 2))
                 .forEach(setting -> settings.put(setting[0], setting[1]));
-        settings.compute(
-                "SocketTrustStore", (key, file) -> authorities.resolve(file).toString());
         return settings;
     }
 }

@@ -347,7 +347,8 @@ class ReturningFirmTest extends DropCopyScene {
     @Test
     void onlyAClearingSessionWithItsPasswordGetsAnything() {
         new Firm(OTHER_FIRM, "guess", logon -> {}).expect("0 3 wrong session or password", "closed");
-        new Firm(10, PASSWORD, logon -> {}).expect("0 3 wrong session or password", "closed");
+        new Firm(10, PASSWORD, logon -> {})
+                .expect("0 3 wrong session or password: a trader logs on to TargetCompID MERIDIAN-ORDERS", "closed");
         new Firm(FIRM, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'))
                 .expect("0 3 message numbers are for life: log on without ResetSeqNumFlag", "closed");
     }

@@ -67,7 +67,20 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     StockInitiator(List<InetSocketAddress> replicas, int sessionId, int expected, Map<String, String> more)
             throws ConfigError, IOException {
         this.sessionId = sessionId;
-        id = new SessionID("FIX.4.4", "CLEARCO", more.getOrDefault("TargetCompID", "MERIDIAN"));
+        id = new SessionID(
+                "FIX.4.4",
+                "CLEARCO",
+                "",
+                more.getOrDefault("TargetCompID", "MERIDIAN"),
+                more.getOrDefault("TargetSubID", ""));
+        SessionSettings settings = settings(id, replicas, more);
+        MemoryStore store = new MemoryStore(id);
+        store.setNextTargetMsgSeqNum(expected);
+        initiator = new ThreadedSocketInitiator(this, session -> store, settings, null, new DefaultMessageFactory());
+        initiator.start();
+    }
+
+    static SessionSettings settings(SessionID id, List<InetSocketAddress> replicas, Map<String, String> more) {
         SessionSettings settings = new SessionSettings();
         settings.setString(id, "ConnectionType", "initiator");
         settings.setString(id, "NonStopSession", "Y");
@@ -83,10 +96,7 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
                     id, "SocketConnectPort" + suffix, replicas.get(index).getPort());
         }
         more.forEach((key, value) -> settings.setString(id, key, value));
-        MemoryStore store = new MemoryStore(id);
-        store.setNextTargetMsgSeqNum(expected);
-        initiator = new ThreadedSocketInitiator(this, session -> store, settings, null, new DefaultMessageFactory());
-        initiator.start();
+        return settings;
     }
 
     Session session() {

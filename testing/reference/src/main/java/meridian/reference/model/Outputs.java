@@ -478,8 +478,7 @@ final class Outputs {
                         .reportsKept(session.reportsKept)
                         .accepted(accepted)
                         .senderCompId(session.senderCompId)
-                        .origin(session.origin)
-                        .origin(0));
+                        .origin(session.origin));
     }
 
     void instrumentUpdate(Instrument instrument) {

@@ -1,0 +1,179 @@
+package meridian.core;
+
+import meridian.core.state.Account;
+import meridian.core.state.ClearingSession;
+import meridian.core.state.Order;
+import meridian.core.state.Session;
+import meridian.core.state.State;
+import meridian.core.state.Tag;
+import meridian.core.state.Tags;
+import meridian.core.store.Table;
+import meridian.core.wire.FixReports;
+import meridian.core.wire.Input;
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixExecType;
+import meridian.protocol.sbe.FixRequestDecoder;
+import meridian.protocol.sbe.FixRequestKind;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.ShedDecoder;
+import meridian.protocol.sbe.TimeInForce;
+
+/** Counts a trader's FIX message as received, finds the order that it names, and leaves the request that it carries to {@link Requests}. */
+final class FixRequests {
+    private static final long NO_EXPIRY = -1;
+
+    private final Input input;
+    private final State state;
+    private final Tags tags;
+    private final FixReports reports;
+    private final FixRequestDecoder request;
+    private final ClearingSession engine;
+    private final Account account;
+    private final Order order;
+    private final Tag tag = new Tag();
+    private boolean isInTurn;
+    private RejectReason flaw;
+
+    /** The tag of the order that an answer describes, or {@code NONE}. */
+    private int named;
+
+    FixRequests(Input input, State state, FixReports reports) {
+        this.input = input;
+        this.state = state;
+        this.tags = state.tags;
+        this.reports = reports;
+        request = reports.request;
+        engine = new ClearingSession(state.clearingSessions);
+        account = new Account(state.accounts);
+        order = new Order(state.orders);
+    }
+
+    /** Afterwards the input is the cargo, unless the request has a {@link #flaw} or asks for a status. */
+    void begin(Session session) {
+        reports.beginAnswering(input);
+        isInTurn = input.isWhole(FixRequestDecoder.TEMPLATE_ID, FixRequestDecoder.BLOCK_LENGTH)
+                && session.speaksFix()
+                && request.logon() == engine.moveTo(session.id()).logon()
+                && request.msgSeqNum() > engine.received()
+                && request.kind() != FixRequestKind.None
+                && Input.isValid(request.kind(), FixRequestKind.SBE_UNKNOWN);
+        if (!isInTurn) {
+            flaw = RejectReason.LoginEnded;
+            return;
+        }
+        engine.setReceived(request.msgSeqNum());
+        account.moveTo(session.account());
+        flaw = findFlaw(session, request.kind());
+        if (flaw == null && request.kind() != FixRequestKind.Status) {
+            unload();
+        }
+    }
+
+    RejectReason flaw() {
+        return flaw;
+    }
+
+    /** @param refusal null if the request has had another outcome */
+    void end(Session session, RejectReason refusal) {
+        if (isInTurn && (refusal != null || request.kind() == FixRequestKind.Status)) {
+            boolean isStatus = refusal == null || (flaw == RejectReason.DuplicateTag && request.resent() == Flag.Yes);
+            boolean hasEnded = named != Table.NONE && !pickUp();
+            if (hasEnded) {
+                tags.recall(named, order);
+            }
+            reports.answer(
+                    session,
+                    isStatus ? FixExecType.Status : FixExecType.Refused,
+                    flaw != null ? flaw : refusal,
+                    named == Table.NONE ? null : order,
+                    hasEnded);
+        }
+        reports.endAnswering();
+    }
+
+    /** A copy is known as one before anything else, so that no other rejection can be taken for the fate of its order. */
+    private RejectReason findFlaw(Session session, FixRequestKind kind) {
+        request.getClOrdId(tag.bytes, 0);
+        named = kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace ? findTag() : Table.NONE;
+        boolean isDuplicate = named != Table.NONE;
+        boolean namesAnOrder = kind != FixRequestKind.NewOrder && kind != FixRequestKind.MassCancel;
+        if (namesAnOrder && !(isDuplicate && request.resent() == Flag.Yes)) {
+            request.getOrigClOrdId(tag.bytes, 0);
+            int found = findTag();
+            named = found != Table.NONE && tags.session(found) == session.id() ? found : Table.NONE;
+        }
+        if (isDuplicate) {
+            return RejectReason.DuplicateTag;
+        }
+        if (request.faultyTag() != 0) {
+            return RejectReason.InvalidField;
+        }
+        if (kind == FixRequestKind.Status) {
+            return named == Table.NONE ? RejectReason.UnknownOrder : null;
+        }
+        RejectReason refusal = namesAnOrder ? checkChange(kind) : null;
+        return refusal != null || hasCargoFor(kind) ? refusal : RejectReason.Malformed;
+    }
+
+    private int findTag() {
+        int row = tag.pack() ? tags.find(account.id(), tag) : Table.NONE;
+        return row == Table.NONE ? row : tags.latest(row);
+    }
+
+    private boolean pickUp() {
+        return tags.isOpen(named) && state.openOrders.find(account, tags.session(named), tags.orderRef(named), order);
+    }
+
+    /** The front end has scaled the numbers for the instrument that was named, so that must be the order's. */
+    private RejectReason checkChange(FixRequestKind kind) {
+        if (named == Table.NONE || !pickUp()) {
+            return RejectReason.UnknownOrder;
+        }
+        if (request.instrumentId() != order.instrument() || request.code() != '0' + order.sideCode()) {
+            return RejectReason.InvalidField;
+        }
+        if (kind == FixRequestKind.Cancel) {
+            return null;
+        }
+        request.getClOrdId(tag.bytes, 0);
+        if (!tag.pack() || tag.isEmpty() || !keepsFixedTerms()) {
+            return RejectReason.InvalidField;
+        }
+        return state.footprint.fitsTag(tags.countOf(account.id())) ? null : RejectReason.VenueFull;
+    }
+
+    private boolean keepsFixedTerms() {
+        long expiresAt = state.expiries.expiresAtNanos(order);
+        return (request.displayQuantity() == 0 || request.displayQuantity() == order.display())
+                && (request.expiresAt() == 0 || request.expiresAt() == (expiresAt == 0 ? NO_EXPIRY : expiresAt))
+                && (request.postOnly() != Flag.Yes || order.timeInForce() == TimeInForce.PostOnly)
+                && (request.reduceOnly() != Flag.Yes || order.isReduceOnly());
+    }
+
+    private boolean hasCargoFor(FixRequestKind kind) {
+        int wanted = switch (kind) {
+            case NewOrder -> ExtendedOrderDecoder.TEMPLATE_ID;
+            case Cancel -> CancelOrderDecoder.TEMPLATE_ID;
+            case Replace -> ReplaceStopDecoder.TEMPLATE_ID;
+            default -> MassCancelDecoder.TEMPLATE_ID;
+        };
+        return input.cargoTemplateId() == wanted || input.cargoTemplateId() == ShedDecoder.TEMPLATE_ID;
+    }
+
+    private void unload() {
+        input.unloadCargo();
+        if (request.kind() == FixRequestKind.Cancel) {
+            input.overwrite(CancelOrderDecoder.orderRefEncodingOffset(), order.orderRef());
+        } else if (request.kind() == FixRequestKind.Replace) {
+            input.overwrite(ReplaceStopDecoder.orderRefEncodingOffset(), order.orderRef());
+            if (!order.isWaiting()) {
+                // An engine goes on repeating the StopPx of an order that has been released.
+                input.overwrite(ReplaceStopDecoder.triggerPriceEncodingOffset(), 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package meridian.core;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static meridian.core.fixture.Exchange.SPOT;
+import static meridian.core.fixture.Exchange.level;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Sender;
+import meridian.core.fixture.Trader;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.ClearingLogonEncoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.FixOrderReportDecoder;
+import meridian.protocol.sbe.FixRequestEncoder;
+import meridian.protocol.sbe.FixRequestKind;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.ReserveClearingNumberEncoder;
+import meridian.protocol.sbe.ShedEncoder;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FixRequestsTest {
+    private final Exchange exchange = new Exchange(2);
+    private final Sender send = exchange.send;
+    private final Trader alice = exchange.trader(SPOT, 100_000);
+    private final Trader bob = exchange.trader(SPOT, 100_000);
+    private long logon;
+    private long msgSeqNum = 1;
+
+    @BeforeEach
+    void logOnFirst() {
+        logOn(1, Flag.No);
+        hears("logon Yes: received 0, origin 0");
+    }
+
+    @Test
+    void aReplaceRenamesItsOrderAndEveryNameTellsHowItEnded() throws IOException {
+        buy("a", 5, 98);
+        hears("Accepted a/: 0 filled and 5 open of 5, refusal 0");
+        bob.sells(2).at(99);
+        replace("b", "a", 6, 99);
+        hears("Replaced b/a: 0 filled and 6 open of 6, refusal 0", "Filled b/: 2 filled and 4 open of 6, refusal 0");
+        replace("c", "b", 5, 99);
+        hears("Replaced c/b: 2 filled and 3 open of 5, refusal 0");
+        cancel("d", "c");
+        hears("Cancelled d/c: 2 filled and 0 open of 5, refusal 0");
+
+        write(FixRequestKind.Status, "", "a");
+        send.request(alice.session());
+        hears("Status /a: 2 filled and 0 open of 5, refusal 0");
+
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        exchange.core.writeSnapshot(bytes);
+        List<Long> filled = new ArrayList<>();
+        Core loaded = Core.readSnapshot(
+                new ByteArrayInputStream(bytes.toByteArray()), (channel, key, number, message, offset, length) -> {
+                    if (channel == Channel.CLEARING) {
+                        filled.add(new FixOrderReportDecoder()
+                                .wrapAndApplyHeader(message, offset, new MessageHeaderDecoder())
+                                .filledQuantity());
+                    }
+                });
+        write(FixRequestKind.Status, "", "a");
+        loaded.onRecord(
+                send.sequence() + 1,
+                send.nowNanos(),
+                RecordKind.REQUEST,
+                alice.session(),
+                send.message(),
+                0,
+                send.length());
+        loaded.verify();
+        assertThat(filled).containsExactly(2L);
+    }
+
+    @Test
+    void allNamesOfAnOrderAreForgottenInTime() {
+        buy("a", 5, 98);
+        replace("b", "a", 6, 97);
+        cancel("c", "b");
+        for (int second = 0; second <= 301; second++) {
+            send.advance(SECONDS.toNanos(1));
+            send.tick();
+        }
+        buy("b", 1, 98);
+        replace("a", "b", 2, 98);
+        hears("Replaced a/b: 0 filled and 2 open of 2, refusal 0");
+    }
+
+    @Test
+    void aCopyIsToldOfItsOrderEvenIfItWasShed() {
+        buy("a", 5, 98);
+        write(FixRequestKind.NewOrder, "a", "").resent(Flag.Yes);
+        carry(new ShedEncoder());
+        send.request(alice.session());
+        hears("Status a/: 0 filled and 5 open of 5, refusal " + RejectReason.DuplicateTag.value());
+
+        write(FixRequestKind.NewOrder, "b", "");
+        carry(new ShedEncoder());
+        send.request(alice.session());
+        hears("Refused b/: 0 filled and 0 open of 0, refusal " + RejectReason.Overloaded.value());
+        exchange.expectBids(SPOT, level(5, 98));
+    }
+
+    @Test
+    void neitherAnEarlierConnectionNorAnEarlierNumberCanTrade() {
+        buy("a", 5, 98);
+        long earlier = logon;
+        logOn(9, Flag.No);
+        hears("logon Yes: received 2, origin 0");
+        msgSeqNum = 1;
+        buy("b", 5, 98);
+        alice.isRefused(RejectReason.LoginEnded);
+        logon = earlier;
+        buy("c", 5, 98);
+        alice.isRefused(RejectReason.LoginEnded);
+        hears();
+        exchange.expectBids(SPOT, level(5, 98));
+    }
+
+    @Test
+    void onlyAResetLowersWhatHasBeenReceived() {
+        buy("a", 5, 98);
+        send.write(new ReserveClearingNumberEncoder()::wrapAndApplyHeader)
+                .sessionId(alice.session())
+                .logon(logon)
+                .received(1);
+        send.service(Sender.NODE);
+        logOn(2, Flag.No);
+        hears("logon No: received 2, origin 0");
+        logOn(1, Flag.Yes);
+        hears("logon Yes: received 0, origin 4");
+    }
+
+    @Test
+    void aChangeMustNameTheOrdersOwnBookAndKeepItsFixedTerms() {
+        buy("a", 5, 98);
+        List<Consumer<FixRequestEncoder>> mistakes = List.of(
+                request -> request.instrumentId((short) Exchange.PERPETUAL),
+                request -> request.code((byte) '2'),
+                request -> request.displayQuantity(1),
+                request -> request.expiresAt(1),
+                request -> request.postOnly(Flag.Yes),
+                request -> request.reduceOnly(Flag.Yes));
+        for (Consumer<FixRequestEncoder> mistake : mistakes) {
+            mistake.accept(write(FixRequestKind.Replace, "b", "a"));
+            carry(new ReplaceStopEncoder()).price(97).quantity(5);
+            send.request(alice.session());
+            hears("Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value());
+        }
+    }
+
+    private void logOn(long number, Flag resets) {
+        send.write(new ClearingLogonEncoder()::wrapAndApplyHeader)
+                .sessionId(alice.session())
+                .msgSeqNum(number)
+                .senderCompId("ALICE")
+                .resets(resets);
+        send.service(Sender.NODE);
+        logon = exchange.core.lastNumber(Channel.CLEARING, alice.session());
+    }
+
+    private void buy(String clOrdId, long quantity, long price) {
+        write(FixRequestKind.NewOrder, clOrdId, "");
+        carry(new ExtendedOrderEncoder())
+                .instrumentId((short) SPOT)
+                .side(Side.Buy)
+                .orderType(OrderType.Limit)
+                .timeInForce(TimeInForce.GoodTillCancel)
+                .price(price)
+                .quantity(quantity)
+                .tag(clOrdId);
+        send.request(alice.session());
+    }
+
+    private void replace(String clOrdId, String origClOrdId, long quantity, long price) {
+        write(FixRequestKind.Replace, clOrdId, origClOrdId);
+        carry(new ReplaceStopEncoder()).price(price).quantity(quantity);
+        send.request(alice.session());
+    }
+
+    private void cancel(String clOrdId, String origClOrdId) {
+        write(FixRequestKind.Cancel, clOrdId, origClOrdId);
+        carry(new CancelOrderEncoder());
+        send.request(alice.session());
+    }
+
+    private FixRequestEncoder write(FixRequestKind kind, String clOrdId, String origClOrdId) {
+        return send.write(new FixRequestEncoder()::wrapAndApplyHeader)
+                .logon(logon)
+                .msgSeqNum(++msgSeqNum)
+                .kind(kind)
+                .instrumentId((short) SPOT)
+                .code((byte) '1')
+                .clOrdId(clOrdId)
+                .origClOrdId(origClOrdId);
+    }
+
+    private <E extends MessageEncoderFlyweight> E carry(E cargo) {
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        header.wrap(send.message(), 0).blockLength(Envelope.FIX_CARGO_OFFSET + cargo.sbeBlockLength());
+        return Envelope.begin(cargo, header, send.message(), Envelope.FIX_CARGO_OFFSET);
+    }
+
+    private void hears(String... reports) {
+        assertThat(exchange.heard(Channel.CLEARING, alice.session())).containsExactly(reports);
+    }
+}

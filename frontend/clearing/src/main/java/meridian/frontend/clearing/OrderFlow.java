@@ -1,0 +1,176 @@
+package meridian.frontend.clearing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import meridian.client.session.Session;
+import meridian.client.session.SessionListener;
+import meridian.delivery.LoginClaim;
+import meridian.protocol.Envelope;
+import meridian.protocol.fix.FixFormatException;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.RejectedDecoder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Takes one connection's requests to a front end for orders, in the order of their MsgSeqNums. Each carries its MsgSeqNum into the
+ * sequence, so whatever is lost with this object is asked for again at the engine's next Logon, and nothing else is.
+ */
+final class OrderFlow implements SessionListener {
+    /** Of requests beyond a gap, and likewise of those that have no outcome yet. */
+    private static final int MOST_KEPT = 4_096;
+
+    private final FixConnection connection;
+    private final Clearing clearing;
+    private final LoginClaim claim;
+    private final InboundNumbers inbound;
+    private final RequestWriter writer;
+
+    // A request goes through these in turn.
+    private final NavigableMap<Long, TraderRequest> held = new TreeMap<>();
+    private final Queue<TraderRequest> unsent = new ArrayDeque<>();
+    private final Queue<TraderRequest> unanswered = new ArrayDeque<>();
+
+    /** The core has not read these, so it has made no report for them. */
+    private final Queue<TraderRequest> rejectedUnread = new ArrayDeque<>();
+
+    /** Null until the Logon has been accepted, since its login ends any other. */
+    private Session session;
+
+    private long released;
+    private long answered;
+    private String failure;
+
+    OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim, InboundNumbers inbound) {
+        this.connection = connection;
+        this.clearing = clearing;
+        this.claim = claim;
+        this.inbound = inbound;
+        writer = new RequestWriter(clearing.listings());
+    }
+
+    void add(TraderRequest request) {
+        if (held.size() < MOST_KEPT || request.msgSeqNum <= inbound.received()) {
+            held.putIfAbsent(request.msgSeqNum, request);
+        } else {
+            inbound.miss(request.msgSeqNum);
+        }
+    }
+
+    /** Lets those go that have no gap before them. */
+    void release() {
+        for (; !held.isEmpty() && held.firstKey() <= inbound.received(); released++) {
+            unsent.add(held.pollFirstEntry().getValue());
+        }
+    }
+
+    long released() {
+        return released;
+    }
+
+    long answered() {
+        return answered;
+    }
+
+    boolean isFull() {
+        return unsent.size() + unanswered.size() >= MOST_KEPT;
+    }
+
+    /** The MsgSeqNum up to which nothing would have to be asked for again. */
+    long actedOn() {
+        TraderRequest oldest = unanswered.isEmpty() ? unsent.peek() : unanswered.peek();
+        long firstKept = oldest != null ? oldest.msgSeqNum : held.isEmpty() ? Long.MAX_VALUE : held.firstKey();
+        return connection.isServed() ? Math.min(firstKept - 1, inbound.received()) : 0;
+    }
+
+    /** @param logon the number that answered this connection's Logon */
+    int poll(long logon, FixSession engine, long nowNanos) {
+        if (session == null) {
+            open();
+        }
+        if (failure != null) {
+            connection.refuse(failure);
+            return 0;
+        }
+        for (TraderRequest request; (request = rejectedUnread.poll()) != null; ) {
+            engine.send(SessionMessage.reject(
+                    request.msgSeqNum, new FixFormatException(RejectReason.RejectedByOperator.name())));
+        }
+        clearing.listings().refreshTo(nowNanos - SECONDS.toNanos(1));
+        int sent = 0;
+        for (; !unsent.isEmpty() && session.canSend() && trySend(unsent.element(), logon); sent++) {
+            unanswered.add(unsent.remove());
+        }
+        return sent + session.doWork(nowNanos);
+    }
+
+    void close() {
+        if (session != null) {
+            session.close();
+        }
+        held.clear();
+        unsent.clear();
+        unanswered.clear();
+    }
+
+    @Override
+    public void onResponse(long number, DirectBuffer response, int offset, int length) {
+        if (Envelope.outcomeId(response, offset) == 0 || unanswered.isEmpty()) {
+            return;
+        }
+        TraderRequest request = unanswered.remove();
+        answered++;
+        if (Envelope.templateId(response, offset) == RejectedDecoder.TEMPLATE_ID
+                && new RejectedDecoder()
+                                .wrapAndApplyHeader(response, offset, new MessageHeaderDecoder())
+                                .reason()
+                        == RejectReason.RejectedByOperator) {
+            rejectedUnread.add(request);
+        }
+        connection.serveSoon();
+    }
+
+    @Override
+    public void onReady(InetSocketAddress desk) {
+        connection.serveSoon();
+    }
+
+    @Override
+    public void onDisconnected(InetSocketAddress desk, String reason) {
+        connection.serveSoon();
+    }
+
+    @Override
+    public void onFailed(String reason) {
+        failure = reason;
+        connection.serveSoon();
+    }
+
+    private void open() {
+        try {
+            session = clearing.openOrderSession(claim, this);
+        } catch (IllegalArgumentException e) {
+            failure = "this front end cannot pass orders on: " + e.getMessage();
+        }
+    }
+
+    private boolean trySend(TraderRequest request, long logon) {
+        Listings listings = clearing.listings();
+        if (!request.symbol.isEmpty()
+                && listings.instrumentId(request.symbol) == 0
+                && !listings.refreshTo(request.readNanos)) {
+            return false;
+        }
+        int length = writer.write(request, logon, session.observedAt(request.firstSentNanos));
+        boolean hasRoom = session.hasRoomFor(writer.buffer, 0, length);
+        if (hasRoom) {
+            session.send(writer.buffer, 0, length);
+        }
+        return hasRoom;
+    }
+}

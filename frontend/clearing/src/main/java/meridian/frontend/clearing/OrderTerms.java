@@ -1,0 +1,157 @@
+package meridian.frontend.clearing;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static meridian.frontend.clearing.TraderRequest.require;
+import static meridian.frontend.clearing.TraderRequest.unusable;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.util.regex.Pattern;
+import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
+
+/** What a NewOrderSingle or an OrderCancelReplaceRequest asks for, in the venue's words. A number that it lacks is 0. */
+final class OrderTerms {
+    // Values of expiryNanos that are no time.
+    static final long UNSTATED = 0;
+    static final long NEVER = -1;
+    static final long END_OF_DAY = -2;
+
+    private static final char MARKET = '1';
+    private static final char LIMIT = '2';
+    private static final char STOP = '3';
+    private static final char STOP_LIMIT = '4';
+    private static final char IF_TOUCHED = 'J';
+
+    private static final char DAY = '0';
+    private static final char GOOD_TILL_CANCEL = '1';
+    private static final char IMMEDIATE_OR_CANCEL = '3';
+    private static final char FILL_OR_KILL = '4';
+    private static final char GOOD_TILL_DATE = '6';
+
+    private static final String PARTICIPATE_DO_NOT_INITIATE = "6";
+    private static final String DO_NOT_INCREASE = "E";
+    private static final Pattern EXEC_INST = Pattern.compile("[6E]( [6E])?");
+
+    /** An order that had one of these ignored would trade in a way that its sender has forbidden. */
+    private static final int[] UNSUPPORTED = {Tag.MIN_QTY, Tag.EFFECTIVE_TIME, Tag.MAX_SHOW};
+
+    final OrderType type;
+    final TriggerKind triggerKind;
+    final TriggerSource triggerSource;
+    final SelfTradeRule selfTradeRule;
+    final TimeInForce timeInForce;
+    final boolean isReduceOnly;
+    final long expiryNanos;
+    final BigDecimal price;
+    final BigDecimal trigger;
+    final BigDecimal quantity;
+    final BigDecimal display;
+    final BigDecimal amount;
+
+    /** Throws {@link FixFormatException} for the first field that cannot be used. */
+    OrderTerms(FixMessage message, boolean isReplace) {
+        for (int tag : UNSUPPORTED) {
+            require(!message.has(tag), tag);
+        }
+        char ordType = message.character(Tag.ORD_TYPE);
+        triggerKind = triggerKind(ordType);
+        boolean isLimit =
+                ordType == LIMIT || ordType == STOP_LIMIT || (ordType == IF_TOUCHED && message.has(Tag.PRICE));
+        type = isLimit ? OrderType.Limit : OrderType.Market;
+        price = number(message, Tag.PRICE, isLimit);
+        trigger = number(message, Tag.STOP_PX, triggerKind != TriggerKind.None);
+        boolean isByAmount = !isReplace && message.has(Tag.CASH_ORDER_QTY);
+        amount = number(message, Tag.CASH_ORDER_QTY, isByAmount);
+        quantity = number(message, Tag.ORDER_QTY, !isByAmount);
+        display = number(message, Tag.MAX_FLOOR, message.has(Tag.MAX_FLOOR));
+        triggerSource = triggerSource(message);
+        selfTradeRule = selfTradeRule(message);
+
+        String instructions = message.has(Tag.EXEC_INST) ? message.text(Tag.EXEC_INST) : "";
+        require(instructions.isEmpty() || EXEC_INST.matcher(instructions).matches(), Tag.EXEC_INST);
+        isReduceOnly = instructions.contains(DO_NOT_INCREASE);
+        boolean isPostOnly = instructions.contains(PARTICIPATE_DO_NOT_INITIATE);
+        char lifetime = message.has(Tag.TIME_IN_FORCE) ? message.character(Tag.TIME_IN_FORCE) : DAY;
+        timeInForce = timeInForce(lifetime, isLimit, isPostOnly);
+        require(!isPostOnly || timeInForce == TimeInForce.PostOnly, Tag.EXEC_INST);
+
+        long expiry = expiry(lifetime, message);
+        boolean lasts = isPostOnly || timeInForce == TimeInForce.GoodTillCancel || triggerKind != TriggerKind.None;
+        require(lasts || !isReplace, isLimit ? Tag.TIME_IN_FORCE : Tag.ORD_TYPE);
+        expiryNanos = !lasts || (isReplace && !message.has(Tag.TIME_IN_FORCE)) ? UNSTATED : expiry;
+    }
+
+    /** Some engines send a 0 for a number that does not apply. */
+    private static BigDecimal number(FixMessage message, int tag, boolean applies) {
+        BigDecimal number = applies || message.has(tag) ? message.decimal(tag) : BigDecimal.ZERO;
+        require(applies == (number.signum() > 0), tag);
+        return number;
+    }
+
+    private static TriggerKind triggerKind(char ordType) {
+        return switch (ordType) {
+            case MARKET, LIMIT -> TriggerKind.None;
+            case STOP, STOP_LIMIT -> TriggerKind.Stop;
+            case IF_TOUCHED -> TriggerKind.TakeProfit;
+            default -> throw unusable(Tag.ORD_TYPE);
+        };
+    }
+
+    private static TriggerSource triggerSource(FixMessage message) {
+        return switch (message.laterField(Tag.TRIGGER_PRICE_TYPE)) {
+            case "" -> TriggerSource.Mark;
+            case "2" -> TriggerSource.LastTrade;
+            default -> throw unusable(Tag.TRIGGER_PRICE_TYPE);
+        };
+    }
+
+    private static SelfTradeRule selfTradeRule(FixMessage message) {
+        return switch (message.laterField(Tag.SELF_MATCH_PREVENTION_INSTRUCTION)) {
+            case "1" -> SelfTradeRule.CancelIncoming;
+            case "", "2" -> SelfTradeRule.CancelResting;
+            case "3" -> SelfTradeRule.CancelBoth;
+            default -> throw unusable(Tag.SELF_MATCH_PREVENTION_INSTRUCTION);
+        };
+    }
+
+    private static TimeInForce timeInForce(char lifetime, boolean isLimit, boolean isPostOnly) {
+        if (lifetime == FILL_OR_KILL) {
+            return TimeInForce.FillOrKill;
+        }
+        if (lifetime == IMMEDIATE_OR_CANCEL || !isLimit) {
+            return TimeInForce.ImmediateOrCancel;
+        }
+        return isPostOnly ? TimeInForce.PostOnly : TimeInForce.GoodTillCancel;
+    }
+
+    private static long expiry(char lifetime, FixMessage message) {
+        return switch (lifetime) {
+            case DAY -> END_OF_DAY;
+            case GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, FILL_OR_KILL -> NEVER;
+            case GOOD_TILL_DATE -> Math.max(1, statedExpiry(message));
+            default -> throw unusable(Tag.TIME_IN_FORCE);
+        };
+    }
+
+    private static long statedExpiry(FixMessage message) {
+        if (message.has(Tag.EXPIRE_TIME) || !message.has(Tag.EXPIRE_DATE)) {
+            return MILLISECONDS.toNanos(message.epochMilli(Tag.EXPIRE_TIME));
+        }
+        try {
+            return DAYS.toNanos(LocalDate.parse(message.text(Tag.EXPIRE_DATE), DateTimeFormatter.BASIC_ISO_DATE)
+                            .toEpochDay()
+                    + 1);
+        } catch (DateTimeException e) {
+            throw unusable(Tag.EXPIRE_DATE);
+        }
+    }
+}

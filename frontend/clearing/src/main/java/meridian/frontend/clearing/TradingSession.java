@@ -1,0 +1,131 @@
+package meridian.frontend.clearing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import meridian.protocol.fix.FixMessage;
+import meridian.protocol.sbe.FixRequestKind;
+
+/** A trader's session. Its requests go to an {@link OrderFlow}, and their answers come back in its stream, as a clearing firm's reports do. */
+final class TradingSession extends SequencedSession {
+    private static final int MAX_WAITING_MESSAGES = 16;
+    private static final long RESEND_PATIENCE_NANOS = SECONDS.toNanos(2);
+    private static final long READING_AGAIN_NANOS = SECONDS.toNanos(1);
+
+    /** Engines keep MsgSeqNum in 32 bits. What is left above this is for the reports of orders that are still open. */
+    private static final long LAST_MSG_SEQ_NUM = 2_000_000_000;
+
+    /** @param requestsBefore it waits for the answers to so many, so that an engine is answered in the order in which it asked */
+    private record Waiting(SessionMessage message, long requestsBefore) {}
+
+    private final InboundNumbers inbound;
+    private final OrderFlow orders;
+    private final String account;
+    private final EngineClock engineClock;
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private boolean isEnding;
+    private long received;
+    private long progressNanos;
+    private long backloggedNanos;
+
+    TradingSession(
+            FixConnection connection,
+            Clearing clearing,
+            Engine engine,
+            Logon logon,
+            InboundNumbers inbound,
+            OrderFlow orders,
+            int accountId) {
+        super(connection, clearing, engine, logon, inbound, orders::actedOn);
+        this.inbound = inbound;
+        this.orders = orders;
+        account = Integer.toString(accountId);
+        progressNanos = backloggedNanos = clearing.clock().nanoTime();
+        engineClock = new EngineClock(logon.sentEpochMilli(), progressNanos);
+    }
+
+    @Override
+    public String take(FixMessage message) {
+        FixRequestKind kind = TraderRequest.kindOf(message);
+        if (kind == FixRequestKind.None) {
+            return "order entry takes the MsgTypes D, F, G, H and q";
+        }
+        if (!isEnding) {
+            long nowNanos = clearing.clock().nanoTime();
+            orders.add(
+                    new TraderRequest(kind, message, account, engineClock.firstSentNanos(message, nowNanos), nowNanos));
+        }
+        return null;
+    }
+
+    /** Any message may have filled a gap. */
+    @Override
+    public void afterMessage() {
+        orders.release();
+        connection.serveSoon();
+    }
+
+    @Override
+    public void send(SessionMessage message) {
+        if (!isEnding) {
+            waiting.add(new Waiting(message, orders.released()));
+        }
+    }
+
+    @Override
+    void sendLast(SessionMessage logout) {
+        send(logout);
+        isEnding = true;
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return super.isBacklogged() || orders.isFull() || waiting.size() > MAX_WAITING_MESSAGES;
+    }
+
+    @Override
+    boolean hasFallenSilent(long nowNanos) {
+        return nowNanos - backloggedNanos > READING_AGAIN_NANOS && super.hasFallenSilent(nowNanos);
+    }
+
+    @Override
+    public int serve(long nowNanos) {
+        backloggedNanos = isBacklogged() ? nowNanos : backloggedNanos;
+        engineClock.onCycle(!isBacklogged(), nowNanos);
+        if (isLoggedOn()) {
+            watchNumbers(nowNanos);
+        }
+        if (!waiting.isEmpty()
+                && reports.waitingMessages() == 0
+                && waiting.element().requestsBefore() <= orders.answered()) {
+            reports.enqueue(waiting.remove().message());
+        }
+        int work = super.serve(nowNanos);
+        return isLoggedOn() && connection.isServed() ? work + orders.poll(reports.logonNumber(), this, nowNanos) : work;
+    }
+
+    @Override
+    public void stop() {
+        super.stop();
+        isEnding = true;
+        waiting.clear();
+        orders.close();
+    }
+
+    private void watchNumbers(long nowNanos) {
+        if (!inbound.hasGap()
+                || inbound.received() != received
+                || isBacklogged()
+                || !waiting.isEmpty()
+                || reports.waitingMessages() > 0) {
+            received = inbound.received();
+            progressNanos = nowNanos;
+        } else if (nowNanos - progressNanos > RESEND_PATIENCE_NANOS) {
+            send(inbound.askAgain());
+        }
+        if (orders.released() > 0 && reports.lastMsgSeqNum() > LAST_MSG_SEQ_NUM) {
+            logOut("the message numbers are running out: log on with ResetSeqNumFlag");
+        }
+    }
+}

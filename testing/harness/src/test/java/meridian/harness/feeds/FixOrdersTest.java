@@ -1,0 +1,371 @@
+package meridian.harness.feeds;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static meridian.harness.feeds.ScriptedTrader.time;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import meridian.client.OperatorClient;
+import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.SessionKind;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Order entry by FIX, on the example venue of a real cluster. Each case has accounts of its own. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class FixOrdersTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int USD = 1;
+    private static final int ETH = 3;
+
+    /** The market maker bids 2,998.50 and asks 3,001.50. */
+    private static final String BUY = "|55=ETH-USD|54=1|40=2|59=1|38=1|44=2900";
+
+    private static final String SELL = "|55=ETH-USD|54=2|40=2|59=1|38=1|44=3100";
+
+    private LocalCluster cluster;
+    private List<InetSocketAddress> frontEnds;
+    private Path stores;
+    private int lastId = 100;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) {
+        stores = directory.resolve("stores");
+        cluster = LocalCluster.create(
+                Layout.COMPACT.withTwoFrontEnds(directory.resolve("cluster")), node -> Launch.supervised());
+        cluster.form(Set.of());
+        cluster.awaitReady(PATIENCE);
+        ExampleVenue.seed(cluster.venue());
+        frontEnds = cluster.config().serviceAddresses(NodeRole.CLEARING);
+    }
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void anOrderIsPlacedFilledReplacedAskedAboutAndCancelled() {
+        try (StockTrader alice = stock(newTrader());
+                StockTrader bob = stock(newTrader())) {
+            alice.send("35=D|11=a:1/x" + BUY + "|38=2.5|44=3000");
+            alice.expect("35=8|11=a:1/x|150=0|39=0|55=ETH-USD|54=1|38=2.500|44=3000.00|151=2.500|14=0.000");
+            bob.send("35=D|11=b|55=ETH-USD|54=2|40=1|38=1");
+            bob.expect("11=b|150=0", "11=b|150=F|39=2|31=3000.00|32=1.000|151=0.000|851=2");
+            alice.expect("11=a:1/x|150=F|39=1|151=1.500|14=1.000|6=3000.000000|851=1");
+
+            alice.send("35=G|11=a2|41=a:1/x" + BUY + "|38=3|44=2999");
+            alice.send("35=H|11=a2|790=s1|55=ETH-USD|54=1");
+            alice.send("35=F|11=a3|41=a2|55=ETH-USD|54=1");
+            alice.send("35=F|11=a4|41=a2|55=ETH-USD|54=1");
+            alice.send("35=G|11=a5|41=never" + BUY);
+            alice.send("35=H|11=a:1/x|55=ETH-USD|54=1");
+            alice.send("35=H|11=never|55=ETH-USD|54=1");
+            alice.expect(
+                    "11=a2|41=a:1/x|150=5|39=1|38=3.000|44=2999.00|151=2.000",
+                    "11=a2|790=s1|150=I|39=1|14=1.000",
+                    "11=a3|41=a2|150=4|39=4|151=0.000|14=1.000",
+                    "35=9|11=a4|41=a2|39=4|434=1|102=0",
+                    "35=9|11=a5|37=NONE|39=8|434=2|102=1",
+                    "11=a:1/x|150=I|39=4|38=3.000|14=1.000",
+                    "11=never|150=I|39=8|103=5");
+        }
+    }
+
+    @Test
+    void aStopIsReplacedAndThenTriggered() {
+        try (StockTrader alice = stock(newTrader());
+                StockTrader bob = stock(newTrader())) {
+            String stop = "|55=BTC-USD|54=1|40=3|59=1|38=0.5|1107=2";
+            alice.send("35=D|11=a|99=61000" + stop);
+            alice.send("35=G|11=b|41=a|99=60030" + stop);
+            alice.expect("11=a|150=0|99=61000.00", "11=b|150=5|99=60030.00");
+            bob.send("35=D|11=c|55=BTC-USD|54=1|40=1|152=600.30");
+            bob.expect("150=0|38=0.01000000", "150=F|39=2|31=60030.00");
+            alice.expect("11=b|150=D|39=0|58=Triggered", "11=b|150=F|39=2|32=0.50000000");
+        }
+    }
+
+    @Test
+    void anOrderLastsForItsDayOrUntilItsTime() {
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=D|11=day|55=ETH-USD|54=1|40=2|38=1|44=2900");
+            alice.send("35=G|11=forever|41=day" + BUY);
+            alice.send("35=G|11=day2|41=day" + BUY + "|59=0|38=2");
+            alice.send("35=D|11=past" + BUY + "|59=6|432=20200101");
+            alice.send("35=D|11=brief" + BUY + "|59=6|126=" + time(3));
+            alice.expect(
+                    "11=day|150=0",
+                    "35=9|11=forever|39=0|102=99",
+                    "11=day2|150=5",
+                    "11=past|150=8|58=InvalidExpiry",
+                    "11=brief|150=0",
+                    "11=brief|150=C|39=C");
+            alice.send("35=G|11=brief|41=day2" + BUY + "|59=0");
+            alice.expect("35=9|41=day2|39=0|102=6");
+        }
+    }
+
+    @Test
+    void aMassCancelTakesOneBookOrAll() {
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=D|11=ether" + BUY);
+            alice.send("35=D|11=bitcoin" + BUY + "|55=BTC-USD|44=59000");
+            alice.send("35=q|11=m1|530=1|55=NONE-USD");
+            alice.send("35=q|11=m2|530=7|54=1");
+            alice.send("35=q|11=m3|530=1|55=ETH-USD");
+            alice.send("35=q|11=m4|530=7");
+            alice.expect(
+                    "150=0",
+                    "150=0",
+                    "35=r|11=m1|531=0|532=1",
+                    "35=r|11=m2|531=0|532=0",
+                    "11=ether|150=4",
+                    "35=r|11=m3|531=1|533=1",
+                    "11=bitcoin|150=4",
+                    "35=r|11=m4|531=7|533=1");
+        }
+    }
+
+    @Test
+    void whatCannotBeDoneAsAskedIsRejectedWithTheReason() {
+        Map<String, Integer> reasons = Map.of(
+                "55=eth-usd",
+                1,
+                "55=" + "X".repeat(99),
+                1,
+                "38=0.0001",
+                13,
+                "38=1e3",
+                13,
+                "44=2900.001",
+                99,
+                "1=11",
+                15,
+                "18=G",
+                11,
+                "54=5",
+                11,
+                "110=1",
+                11,
+                "38=9000",
+                3);
+        try (StockTrader alice = stock(newTrader())) {
+            reasons.forEach((field, reason) -> {
+                alice.send("35=D|11=a" + BUY + "|" + field);
+                alice.expect("11=a|150=8|39=8|37=NONE|103=" + reason);
+            });
+            alice.send("35=D|11=a" + BUY + "|18=6|44=3002");
+            alice.send("35=D|11=" + "a".repeat(37) + BUY);
+            alice.send("35=E|66=list");
+            alice.expect("150=8|58=WouldTake", "35=3|371=11", "35=j|380=3");
+        }
+    }
+
+    @Test
+    void aResentOrderMakesOneOrder() {
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=D|97=Y|11=a" + BUY);
+            alice.send("35=D|97=Y|11=a" + BUY);
+            alice.send("35=D|11=a" + BUY);
+            alice.send("35=D|97=Y|11=forgotten|60=" + time(-600) + BUY);
+            alice.send("35=q|11=m|530=7");
+            alice.expect(
+                    "11=a|150=0",
+                    "11=a|150=I|39=0",
+                    "11=a|150=8|39=0|103=6",
+                    "11=forgotten|150=8|103=8",
+                    "11=a|150=4",
+                    "35=r|533=1");
+        }
+    }
+
+    @Test
+    void ordersBeyondAGapWaitForItAndStaleOnesAreRejected() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            alice.send("35=F|34=5|11=c|41=b|55=ETH-USD|54=1");
+            alice.expect("35=2|7=2|16=4");
+            alice.send("35=4|34=3|43=Y|123=Y|36=4");
+            alice.expect("35=2|7=2|16=4");
+            alice.send("35=D|34=2|43=Y|122=" + time(-3) + "|11=a" + BUY);
+            alice.send("35=4|34=3|43=Y|123=Y|36=4");
+            String resent = "35=D|34=4|43=Y|122=" + time(0) + "|11=b" + BUY;
+            alice.send(resent);
+            alice.send(resent);
+            alice.send("35=D|34=2|43=Y|122=" + time(0) + "|11=a" + BUY);
+            alice.send("35=1|34=6|112=end");
+            alice.expect("11=a|150=8|103=8", "11=b|150=0", "11=c|150=4", "35=0|112=end");
+        }
+    }
+
+    @Test
+    void numbersGoOnAtAnotherFrontEndUntilTheyAreReset() throws Exception {
+        int id = newTrader();
+        try (ScriptedTrader first = new ScriptedTrader(frontEnds.get(0), id, "34=1")) {
+            first.send("35=D|34=2|11=a" + BUY);
+            first.expect("34=2|11=a|150=0");
+            try (ScriptedTrader forgetful = new ScriptedTrader(frontEnds.get(1), id, "34=1")) {
+                assertThat(forgetful.next())
+                        .containsEntry(35, "5")
+                        .extractingByKey(58)
+                        .asString()
+                        .startsWith("MsgSeqNum too low, expecting 3");
+            }
+            try (ScriptedTrader reset = new ScriptedTrader(frontEnds.get(1), id, "34=1|141=Y")) {
+                reset.send("35=F|34=2|11=b|41=a|55=ETH-USD|54=1");
+                reset.expect("34=2|11=b|150=4");
+                first.expect("35=3|34=0");
+            }
+        }
+        try (ScriptedTrader again = new ScriptedTrader(frontEnds.get(0), id, "34=3")) {
+            again.send("35=2|34=4|7=1|16=0");
+            again.send("35=D|34=5|11=c" + BUY);
+            again.send("35=5|34=6");
+            again.expect("34=2|43=Y|11=b|150=4", "34=4|11=c|150=0", "35=5|34=5");
+        }
+    }
+
+    @Test
+    void quickFixShowsWhyALogonFailed() {
+        int id = newTrader();
+        try (StockTrader alice = new StockTrader(frontEnds, id, "wrong", stores, Map.of())) {
+            alice.expect("35=5|58=wrong session or password");
+        }
+        try (StockTrader alice = new StockTrader(frontEnds, id, "wrong", stores, Map.of("TargetSubID", "LOGOUTS"))) {
+            alice.expect("35=5|58=wrong session or password", "35=5|58=wrong session or password");
+        }
+    }
+
+    @Test
+    void anOrderThatWaitedInAFrozenFrontEndIsRejected() throws Exception {
+        NodeConfig node = cluster.config().nodes(NodeRole.CLEARING).get(0);
+        int id = newTrader();
+        try (StockTrader alice = new StockTrader(
+                        List.of(node.serviceAddress(NodeRole.CLEARING)),
+                        id,
+                        PASSWORD,
+                        stores,
+                        Map.of("HeartBtInt", "30"))
+                .loggedOn()) {
+            alice.send("35=D|11=early" + BUY);
+            alice.expect("11=early|150=0");
+            cluster.process(node.name()).pause();
+            Thread.sleep(200);
+            alice.send("35=D|11=late" + BUY);
+            Thread.sleep(2_500);
+            cluster.process(node.name()).resume();
+            assertThat(nextReport(alice)).containsAllEntriesOf(TradersEngine.parse("11=late|150=8|103=8"));
+        }
+        cluster.awaitReady(PATIENCE);
+    }
+
+    @Test
+    void enginesTradeThroughAKilledLeaderAndKilledFrontEnds() throws Exception {
+        int buyerId = newTrader();
+        int sellerId = newTrader();
+        try (StockTrader buyer = stock(buyerId);
+                StockTrader seller = stock(sellerId)) {
+            CompletableFuture<Void> faults = CompletableFuture.runAsync(() -> {
+                killAndRestart(cluster.cluster().awaitLeader(PATIENCE).name());
+                cluster.config().nodes(NodeRole.CLEARING).forEach(node -> killAndRestart(node.name()));
+            });
+            int sent = 0;
+            for (; !faults.isDone(); sent++) {
+                buyer.send("35=D|11=" + sent + BUY + "|38=0.01|44=3000");
+                seller.send("35=D|11=" + sent + SELL + "|38=0.01|44=3000");
+                Thread.sleep(2);
+            }
+            faults.join();
+            long bought = filled(buyer, sent);
+            assertThat(filled(seller, sent)).isEqualTo(bought).isPositive();
+            assertThat(ether(buyerId) - ether(sellerId)).isEqualTo(2 * bought * 1_000_000);
+        }
+    }
+
+    /** Checks that each order has had one answer, in order, and one end. Returns how many were filled. */
+    private static long filled(StockTrader trader, int sent) {
+        trader.send("35=q|11=end|530=7");
+        Set<String> open = new HashSet<>();
+        long reports = 0;
+        long answered = 0;
+        long filled = 0;
+        for (Map<Integer, String> report; !(report = nextReport(trader)).get(35).equals("r"); ) {
+            assertThat(report).containsEntry(198, Long.toString(++reports));
+            if (report.get(150).equals("0") || report.get(150).equals("8")) {
+                assertThat(report).containsEntry(11, Long.toString(answered++));
+                if (report.get(150).equals("0")) {
+                    open.add(report.get(11));
+                } else {
+                    assertThat(report.get(58)).isIn("DeadlinePassed", "Overloaded");
+                }
+            } else {
+                assertThat(open.remove(report.get(11)))
+                        .as("%s ends an open order", report)
+                        .isTrue();
+                filled += report.get(150).equals("F") ? 1 : 0;
+            }
+        }
+        assertThat(answered).isEqualTo(sent);
+        assertThat(open).isEmpty();
+        return filled;
+    }
+
+    private static Map<Integer, String> nextReport(TradersEngine trader) {
+        return Stream.generate(trader::next)
+                .filter(message -> message.containsKey(198))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void killAndRestart(String node) {
+        LockSupport.parkNanos(SECONDS.toNanos(2));
+        cluster.process(node).kill();
+        LockSupport.parkNanos(SECONDS.toNanos(2));
+        cluster.start(node);
+        cluster.awaitReady(PATIENCE);
+    }
+
+    private long ether(int accountId) {
+        return cluster.venue().query(client -> client.account(accountId)).balances().stream()
+                .filter(held -> held.assetId() == ETH)
+                .findFirst()
+                .orElseThrow()
+                .balance();
+    }
+
+    private StockTrader stock(int sessionId) {
+        return new StockTrader(frontEnds, sessionId, PASSWORD, stores, Map.of()).loggedOn();
+    }
+
+    /** Ten million dollars and 10,000 ether. */
+    private int newTrader() {
+        int id = ++lastId;
+        try (OperatorClient operator = cluster.venue().operator()) {
+            operator.openAccount(id, 0, 100_000, 10).join();
+            operator.openSession(id, SessionKind.Trader, id, false, 0, 1, Credential.of(PASSWORD))
+                    .join();
+            operator.deposit(id, USD, 10_000_000_000_000L, 2L * id).join();
+            operator.deposit(id, ETH, 1_000_000_000_000L, 2L * id + 1).join();
+        }
+        return id;
+    }
+}
