@@ -15,7 +15,7 @@ public final class FollowUps {
     private static final int WORK_PER_STEP = 1_000;
     private static final int WORK_PER_ROUND = 5_000;
 
-    /** Several times what the work takes. That bounds its share of the core and of all that reads its output, however many witnesses ask. */
+    /** About twice what the work takes, output included. That bounds its share of the core and of all that reads its output, however many witnesses ask. */
     private static final long NANOS_PER_WORK = 400;
 
     private static final long AHEAD_FOR_A_ROUND_NANOS = 2_000_000;
