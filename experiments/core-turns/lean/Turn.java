@@ -39,6 +39,9 @@ public final class Turn implements Supplier<long[]> {
             measured = file.toString().endsWith(".measured");
             at = 0;
         }
+        if (core.sequence() == 0 && Boolean.getBoolean("newest")) {
+            foundOnNewestVersion();
+        }
         while (core.wantsSpareSlabs()) {
             core.receive(meridian.core.store.SpareSlabs.delivery());
         }
@@ -57,6 +60,15 @@ public final class Turn implements Supplier<long[]> {
             records += core.sequence() - first;
         }
         return new long[] {nanos, publishingNanos, records, core.chain(), at == bytes.capacity() && !files.hasNext() ? 1 : 0};
+    }
+
+    /** The tape begins with a Genesis, which ends with its cluster version. */
+    private void foundOnNewestVersion() {
+        UnsafeBuffer genesis = new UnsafeBuffer(new byte[bytes.getShort(12)]);
+        genesis.putBytes(0, bytes, 16, genesis.capacity());
+        genesis.putShort(genesis.capacity() - 2, (short) meridian.protocol.sbe.GenesisEncoder.SCHEMA_VERSION);
+        core.onRecord(1, bytes.getLong(0), RecordKind.SERVICE, bytes.getInt(8), genesis, 0, genesis.capacity());
+        at = 16 + genesis.capacity();
     }
 
     /** Lets a profile tell the phases apart. */

@@ -16,7 +16,8 @@ public final class Turns {
         List<Supplier<long[]>> cores = new ArrayList<>();
         for (int next = 2; next < arguments.length; next++) {
             List<URL> path = new ArrayList<>(List.of(new File(arguments[next]).toURI().toURL()));
-            for (File jar : new File(arguments[1]).listFiles()) {
+            File own = new File(arguments[next], "lib");
+            for (File jar : (own.exists() ? own : new File(arguments[1])).listFiles()) {
                 path.add(jar.toURI().toURL());
             }
             ClassLoader loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
