@@ -277,6 +277,9 @@ tests:
           - {labels: '{alertname="ArchiveWaitsForRoom",node="b"}', value: 1}
           - {labels: '{alertname="OutputAtRisk",node="b"}', value: 1}
           - {labels: '{alertname="HistoryAtRisk",node="a"}', value: 1}
+      - eval_time: 22m
+        expr: count(ALERTS{alertstate="firing",severity="page",alertname=~"ArchiveWaitsForRoom|OutputAtRisk|HistoryAtRisk"})
+        exp_samples: [{labels: '{}', value: 3}]
 
   - name: a record is poisoned
     interval: 1m

@@ -19,6 +19,7 @@ Files are [judged by timeline](../226-judging-files-by-timeline.md), and a chunk
 ## Test
 
 `LargeArchiveTest.aStartJudgesEveryChunkAndOpensNone`, whose 5,000 chunks are empty files. The code that read the stream is deleted. `OtherHistoryTest` shows that foreign files are still found.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

@@ -19,3 +19,4 @@ While the venue is unavailable, a login that has been offered gets `try_again` l
 ## Test
 
 `LoginInAnOutageTest` begins the outage at each millisecond of a login.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.

@@ -19,3 +19,4 @@ Ratis's elections are switched off. `Election` begins and concludes each round u
 ## Test
 
 `ElectionTest.theTermAndTheVoteChangeOnlyUnderTheServersLock` and `votesForOneTermDoNotMakeItTheLeaderOfALaterOne`.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.

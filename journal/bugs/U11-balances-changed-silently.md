@@ -19,6 +19,7 @@ A fill names its proceeds, its funding and the new balance. Every other change g
 ## Test
 
 `ReconciliationTest` rebuilds every account from its responses alone, and from its firm's reports alone, over 2.4 million generated records.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

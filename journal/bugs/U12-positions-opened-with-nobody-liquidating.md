@@ -19,6 +19,7 @@ Each risk replica sequences the time of the state that it has just looked at. Af
 ## Test
 
 `NoRiskReplicaTest`, `DeclaredFeedsTest.afterSixSecondsWithoutAQuorumOnlyClosingOrdersAreTaken`, `RiskTest.riskIsCurrentForAsLongAsOneReplicaGetsItsLooksCertified`, and the alerts' own tests.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

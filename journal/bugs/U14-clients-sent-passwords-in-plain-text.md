@@ -20,6 +20,7 @@ does not wait for a failover to show itself. `Tls.INSECURE`, or `MERIDIAN_INSECU
 ## Test
 
 `PlainTcpTest`, `NettyNetworkTest.byDefaultAClientDoesNotConnectToAnotherMachineWithoutTls` and `PythonWireTest.itSendsNothingToAnotherMachineWithoutTls`.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ The stream, responses and reports are [kept for a stated time](../225-keeping-ou
 ## Test
 
 `ShortOfDiskTest.noHistoryGoesBeforeThePeriodIsOverWhateverTheLimitsOnItsSize`, `RetentionPeriodTest.theyStayToTheLastSecondAndThenGo` and `DisksTest.neitherAnOutageNorAStepOfTheClocksUsesUpTheRetentionPeriod`.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

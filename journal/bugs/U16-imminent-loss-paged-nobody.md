@@ -19,6 +19,7 @@ By reading. Alerts that output was about to be lost were tickets, and the shippe
 ## Test
 
 `deploy/prometheus/alerts.test.yml` and `AlertRulesTest`. The new unit has not been run under systemd.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

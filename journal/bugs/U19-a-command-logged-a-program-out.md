@@ -21,6 +21,7 @@ If no answer comes within 2 s it goes ahead, because a halt must not depend on t
 ## Test
 
 `VenueCommandsTest.aCommandDoesNotLogOutAProgramThatUsesItsSession`.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

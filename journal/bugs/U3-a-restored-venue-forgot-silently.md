@@ -19,6 +19,7 @@ Login Accepted names the timeline, and the core keeps where each session's respo
 ## Test
 
 `TimelineTest.aClientWithALostResponseIsRefusedThoughItsNumberExistsAgain` in `frontend/orders`, for clients that name the timeline and those that do not, and `LostFeedHistoryTest`.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ The ceiling keeps amounts inside 64 bits, and was fixed when the book was listed
 ## Test
 
 `PriceCeilingTest`.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

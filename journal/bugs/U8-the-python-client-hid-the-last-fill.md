@@ -21,6 +21,7 @@ A second login at the end would have been a sure mark of the last fill. It would
 ## Test
 
 `PythonWireTest.aFillIsShownWithoutAFurtherRequestAndTheNextRunResumesAfterIt`.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A message that could not be read as a Logon had no session to answer it.
 ## Test
 
 `FirmSessionsTest.aMistypedLogonIsToldWhyAndCounted` tries each field. `FixSampleTest` finds the line in a real front end's log, and no password.
+[Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
 
 ## Cost
 
