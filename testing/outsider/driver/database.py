@@ -15,6 +15,10 @@ FILLS = """select execution_id, case side when 'Buy' then 1 else 2 end, sequence
            open_quantity, fee, proceeds, funding from fills"""
 
 
+def describe_database(work: Path) -> None:
+    (work / "history.toml").write_text('host = "127.0.0.1"\ndatabase = "postgres"\nuser = "meridian"\npassword = ""\n')
+
+
 class Database:
     def __init__(self, host: Any, work: Path, cpus: str) -> None:
         self.programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
@@ -23,7 +27,7 @@ class Database:
         self.process: subprocess.Popen[bytes] | None = None
         initdb = [str(self.programs / "initdb"), "-D", str(self.directory), "-U", "meridian", "--auth=trust", "--no-locale"]
         subprocess.run([*AS_NOBODY, *initdb], cwd="/", stdout=subprocess.DEVNULL, check=True)
-        (work / "history.toml").write_text('host = "127.0.0.1"\ndatabase = "postgres"\nuser = "meridian"\npassword = ""\n')
+        describe_database(work)
         self.start()
 
     def start(self) -> None:
