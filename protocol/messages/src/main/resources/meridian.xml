@@ -164,6 +164,7 @@
       <validValue name="InvalidExpiry" sinceVersion="4">81</validValue>
       <validValue name="NotInAuction" sinceVersion="4">82</validValue>
       <validValue name="BookCrossed" sinceVersion="4">83</validValue>
+      <validValue name="TooManySubAccounts" sinceVersion="4">100</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -193,6 +194,7 @@
       <validValue name="Liquidation">6</validValue>
       <validValue name="Deleveraging">7</validValue>
       <validValue name="Settlement">8</validValue>
+      <validValue name="SubAccountTransfer" sinceVersion="4">9</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -351,6 +353,13 @@
     <field name="symbol" id="13" type="Symbol"/>
     <field name="clOrdId" id="14" type="OrderTag"/>
     <field name="origClOrdId" id="15" type="OrderTag"/>
+  </sbe:message>
+  <sbe:message name="MoveFunds" id="18" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="fromAccountId" id="2" type="int32"/>
+    <field name="toAccountId" id="3" type="int32"/>
+    <field name="assetId" id="4" type="int16"/>
+    <field name="amount" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="SetProtection" id="10" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -562,6 +571,11 @@
     <field name="tierQuantity" id="20" type="int64"/>
     <field name="maxOpenInterest" id="21" type="int64"/>
     <field name="impactNotional" id="22" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OpenSubAccount" id="59" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="parentId" id="3" type="int32"/>
   </sbe:message>
   <sbe:message name="SetRoles" id="56" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -1232,6 +1246,17 @@
     <field name="maxIcebergs" id="10" type="int32"/>
     <field name="withdrawalsFrozen" id="11" type="Flag" sinceVersion="3"/>
   </sbe:message>
+  <sbe:message name="FeeTierReport" id="280" sinceVersion="4">
+    <field name="tier" id="1" type="uint8"/>
+    <field name="spotMakerBps" id="2" type="int16"/>
+    <field name="spotTakerBps" id="3" type="int16"/>
+    <field name="perpetualMakerBps" id="4" type="int16"/>
+    <field name="perpetualTakerBps" id="5" type="int16"/>
+  </sbe:message>
+  <sbe:message name="SubAccountReport" id="281" sinceVersion="4">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="parentId" id="2" type="int32"/>
+  </sbe:message>
   <sbe:message name="BalanceReport" id="243">
     <field name="assetId" id="1" type="int16"/>
     <field name="balance" id="2" type="int64"/>
@@ -1318,6 +1343,7 @@
     <field name="ordersPerSecond" id="9" type="int32" sinceVersion="4"/>
     <field name="burst" id="10" type="int32" sinceVersion="4"/>
     <field name="firmBps" id="11" type="int16" sinceVersion="4"/>
+    <field name="roles" id="12" type="uint16" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="TransferReport" id="254" sinceVersion="3">
     <field name="reference" id="1" type="int64"/>

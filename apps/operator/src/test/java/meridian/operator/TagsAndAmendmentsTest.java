@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.Decimals;
 import meridian.client.Order;
 import meridian.client.RejectedException;
+import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.client.keys.ApiKey;
 import meridian.client.query.OwnOrder;
@@ -35,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
-/** API keys, tags and amendments on a running cluster. Each test has its own accounts and books. */
+/** API keys, tags, amendments, roles, fee tiers and sub-accounts on a running cluster. Each test has its own accounts and books. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class TagsAndAmendmentsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -53,7 +54,8 @@ class TagsAndAmendmentsTest {
                         NodeRole.QUERIES,
                         NodeRole.FEEDS,
                         NodeRole.RISK,
-                        NodeRole.MARKETDATA)
+                        NodeRole.MARKETDATA,
+                        NodeRole.HISTORY)
                 .forEach(role -> layout.nodes(role, 1));
         cluster = LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"));
         cluster.form(Set.of());
@@ -64,6 +66,52 @@ class TagsAndAmendmentsTest {
     @AfterAll
     void stop() {
         cluster.close();
+    }
+
+    @Test
+    void theCustodyProgramCannotDelistABook() {
+        openTrader(70, "1");
+        succeed("open-session 71 --kind operator --roles custody");
+        succeed("deposit 70 5 USD --reference by-custody --as 71");
+        assertThat(refusal("delist ETH-USD --as 71")).contains("NotPermitted", "set-roles 71");
+        assertThat(refusal("kill-switch 70 --as 71")).contains("NotPermitted");
+
+        succeed("set-roles 71 supervision,custody");
+        succeed("kill-switch 70 --as 71");
+        assertThat(succeed("set-roles 71 --as 71")).contains("limited to custody, supervision");
+    }
+
+    @Test
+    void aSubAccountIsFundedThroughAFailoverAndTradesInItsParentsTier() {
+        openTrader(72, "10000");
+        succeed("set-fee-tier 3 --maker-fee-bps -1 --taker-fee-bps 0");
+        succeed("set-account-tier 72 3");
+        succeed("amend-session 72 --orders-per-second 0");
+        succeed("open-sub-account 73 --parent 72");
+        succeed("open-session 73 --account 73");
+        String leader = cluster.cluster().awaitLeader(PATIENCE).name();
+        try (TraderClient parent = cluster.venue().as(72).trader(response -> {})) {
+            List<CompletableFuture<Response.Done>> moves = new ArrayList<>();
+            for (int dollars = 0; dollars < 4_000; dollars++) {
+                moves.add(parent.moveFunds(72, 73, 1, 1_000_000));
+                if (dollars == 2_000) {
+                    cluster.process(leader).kill();
+                }
+            }
+            moves.forEach(Venue::outcome);
+        }
+        cluster.start(leader);
+        cluster.awaitReady(PATIENCE);
+        assertThat(succeed("move-funds 0.5 USD --from 73 --to 72 -s 72")).contains("Moved 0.5");
+        assertThat(read("account 73 -s 72")).contains("3999.5", "fee tier 3", "sub-account of account 72");
+        assertThat(read("account -s 72")).contains("sub-accounts are [73]");
+        assertThat(refusal("account 72 -s 73")).contains("NotPermitted");
+
+        succeed("order sell 1 ETH-USD 3000 -s 11");
+        succeed("order buy 1 ETH-USD 3000 -s 73");
+        assertThat(read("account -s 73")).containsPattern("(?<!3)999\\.5");
+        assertThat(succeed("fee-tiers")).contains("fee tier 3: maker -1 and taker 0");
+        succeed("reconcile");
     }
 
     @Test

@@ -8,11 +8,14 @@ import static meridian.client.FieldValues.within;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.keys.ApiKey;
+import meridian.client.query.FeeTier;
 import meridian.client.query.ReferenceData;
 import meridian.protocol.Credential;
+import meridian.protocol.StaffRole;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.AmendAccountEncoder;
@@ -32,13 +35,17 @@ import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetCapacityEncoder;
+import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetFeedsEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetRetentionEncoder;
+import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.SetSenderCompIdEncoder;
 import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
@@ -328,6 +335,41 @@ public abstract class OperatorRequests {
     /** The same, for a caller that sets every field but the client order ID. */
     public CompletableFuture<Response.Done> amendInstrument(Consumer<AmendInstrumentEncoder> terms) {
         return call(buffer -> terms.accept(new AmendInstrumentEncoder().wrapAndApplyHeader(buffer, 0, header())));
+    }
+
+    /** Limits another Operator session to these roles. With none it is an administrator. */
+    public CompletableFuture<Response.Done> setRoles(int sessionId, Set<StaffRole> roles) {
+        return call(buffer -> new SetRolesEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .roles(StaffRole.bits(roles)));
+    }
+
+    /** The rates hold at once for the tier's accounts, and for their open orders too. */
+    public CompletableFuture<Response.Done> setFeeTier(FeeTier tier) {
+        return call(buffer -> new SetFeeTierEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .tier(uint8(tier.tier()))
+                .spotMakerBps(tier.spotMakerBps())
+                .spotTakerBps(tier.spotTakerBps())
+                .perpetualMakerBps(tier.perpetualMakerBps())
+                .perpetualTakerBps(tier.perpetualTakerBps()));
+    }
+
+    /** Tier 0 pays each instrument's own rates. */
+    public CompletableFuture<Response.Done> setAccountTier(int accountId, int tier) {
+        return call(buffer -> new SetAccountTierEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .tier(uint8(tier)));
+    }
+
+    /** It begins with its parent's clearing firm, limits and fee tier. */
+    public CompletableFuture<Response.Done> openSubAccount(int accountId, int parentId) {
+        return call(buffer -> new OpenSubAccountEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .parentId(parentId));
     }
 
     /** It cancels no order, even if the account has more. */

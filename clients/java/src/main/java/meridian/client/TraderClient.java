@@ -13,6 +13,7 @@ import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
@@ -172,6 +173,18 @@ public final class TraderClient implements AutoCloseable {
                         .maxFills(protection.maxFills())
                         .maxNotional(protection.maxNotional())
                         .assetId(int16(protection.assetId())));
+    }
+
+    /** Moves that many atoms between two of the session's account and its sub-accounts. */
+    public CompletableFuture<Response.Done> moveFunds(int fromAccountId, int toAccountId, int assetId, long amount) {
+        return session.call(
+                Response.Done.class,
+                buffer -> new MoveFundsEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .fromAccountId(fromAccountId)
+                        .toAccountId(toAccountId)
+                        .assetId(int16(assetId))
+                        .amount(amount));
     }
 
     /** Has all the session's orders cancelled unless this is called again within that time, from 500 ms to 10 minutes. Zero turns it off. */

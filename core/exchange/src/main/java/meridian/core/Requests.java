@@ -1,6 +1,7 @@
 package meridian.core;
 
 import java.util.function.Function;
+import meridian.core.admin.AccountTerms;
 import meridian.core.admin.Administration;
 import meridian.core.admin.Amendments;
 import meridian.core.admin.ClearingFirms;
@@ -8,6 +9,7 @@ import meridian.core.admin.Control;
 import meridian.core.admin.Markets;
 import meridian.core.admin.Members;
 import meridian.core.admin.RuleSwitch;
+import meridian.core.admin.Staff;
 import meridian.core.admin.Treasury;
 import meridian.core.admin.VersionSwitch;
 import meridian.core.state.OpenOrders;
@@ -54,22 +56,27 @@ import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
+import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.OpenSubAccountDecoder;
 import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetAccountTierDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
+import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
+import meridian.protocol.sbe.SetRolesDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
@@ -111,6 +118,7 @@ final class Requests {
     private final Cancels cancels;
     private final TimeLimits timeLimits;
     private final FixRequests fix;
+    private final Staff staff;
     private final OrderRequest newOrder;
     private final CancelRequest cancel;
     private final ReplaceRequest replace;
@@ -146,7 +154,9 @@ final class Requests {
         routeTraders(trading.massCancels());
         routeTags(trading.extendedEntry(), trading.accountOrders());
         routeMakers(trading.massQuotes(), trading.protection());
+        this.staff = new Staff(input, state);
         routeMarkets(admin.markets());
+        routeAccountTerms(admin.accountTerms());
         routeMembers(admin.members());
         routeAmendments(admin.amendments(), admin.members());
         routeFirms(admin.firms());
@@ -286,7 +296,7 @@ final class Requests {
         if (!input.holds(template.shortestBlock())) {
             return RejectReason.Malformed;
         }
-        if ((template.senders() & bit(session.kind())) == 0 || session.isReadOnly()) {
+        if ((template.senders() & bit(session.kind())) == 0 || session.isReadOnly() || !staff.permits(session)) {
             return RejectReason.NotPermitted;
         }
         return isFixRequest() || input.isZeroFrom(template.longestBlock()) ? null : RejectReason.FeatureNotActive;
@@ -427,6 +437,24 @@ final class Requests {
                 members::onAmendSession);
     }
 
+    private void routeAccountTerms(AccountTerms terms) {
+        operator(
+                SetFeeTierDecoder.TEMPLATE_ID,
+                SetFeeTierDecoder.BLOCK_LENGTH,
+                new SetFeeTierDecoder()::wrap,
+                terms::onSetFeeTier);
+        operator(
+                SetAccountTierDecoder.TEMPLATE_ID,
+                SetAccountTierDecoder.BLOCK_LENGTH,
+                new SetAccountTierDecoder()::wrap,
+                terms::onSetAccountTier);
+        operator(
+                OpenSubAccountDecoder.TEMPLATE_ID,
+                OpenSubAccountDecoder.BLOCK_LENGTH,
+                new OpenSubAccountDecoder()::wrap,
+                terms::onOpenSubAccount);
+    }
+
     private void routeFirms(ClearingFirms firms) {
         operator(
                 OpenClearingSessionDecoder.TEMPLATE_ID,
@@ -474,6 +502,13 @@ final class Requests {
     }
 
     private void routeTreasury() {
+        route(
+                MoveFundsDecoder.TEMPLATE_ID,
+                MoveFundsDecoder.BLOCK_LENGTH,
+                bit(SessionKind.Trader),
+                withDone(
+                        input.bind(new MoveFundsDecoder()::wrap),
+                        request -> treasury.onMoveFunds(session.account(), request)));
         routeExtended(
                 DepositDecoder.TEMPLATE_ID,
                 DepositDecoder.referenceTextEncodingOffset(),
@@ -504,6 +539,12 @@ final class Requests {
     }
 
     private void routeControl(Control control) {
+        operator(
+                SetRolesDecoder.TEMPLATE_ID,
+                SetRolesDecoder.BLOCK_LENGTH,
+                new SetRolesDecoder()::wrap,
+                request -> staff.onSetRoles(session.id(), request));
+
         operator(
                 ActivateDecoder.TEMPLATE_ID,
                 ActivateDecoder.BLOCK_LENGTH,

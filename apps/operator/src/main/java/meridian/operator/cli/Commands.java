@@ -35,12 +35,14 @@ import meridian.operator.cli.trading.AccountCommand;
 import meridian.operator.cli.trading.BookCommand;
 import meridian.operator.cli.trading.CancelAfterCommand;
 import meridian.operator.cli.trading.CancelCommand;
+import meridian.operator.cli.trading.MoveFundsCommand;
 import meridian.operator.cli.trading.OrderCommand;
 import meridian.operator.cli.trading.OrdersCommand;
 import meridian.operator.cli.trading.ProtectCommand;
 import meridian.operator.cli.trading.QuoteCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
+import meridian.operator.cli.venue.AccountTermsCommands;
 import meridian.operator.cli.venue.AmendInstrumentCommand;
 import meridian.operator.cli.venue.AmendMemberCommands;
 import meridian.operator.cli.venue.ApiKeyCommand;
@@ -58,6 +60,7 @@ import meridian.operator.cli.venue.SetFeedsCommand;
 import meridian.operator.cli.venue.SetIndexCommand;
 import meridian.operator.cli.venue.SetLimitsCommand;
 import meridian.operator.cli.venue.SetRetentionCommand;
+import meridian.operator.cli.venue.SetRolesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -76,6 +79,7 @@ public final class Commands {
                             CancelAfterCommand.class,
                             BookCommand.class,
                             AccountCommand.class,
+                            MoveFundsCommand.class,
                             SimulateCommand.class)),
             new Group(
                     "Run the venue",
@@ -83,6 +87,7 @@ public final class Commands {
                             ListingCommands.ListAsset.class,
                             ListingCommands.ListInstrument.class,
                             AccountCommands.OpenAccount.class,
+                            AccountTermsCommands.OpenSubAccount.class,
                             AccountCommands.OpenSession.class,
                             ApiKeyCommand.class,
                             ClearingCommands.OpenSession.class,
@@ -110,6 +115,10 @@ public final class Commands {
                             AmendInstrumentCommand.class,
                             AmendMemberCommands.AmendAccount.class,
                             AmendMemberCommands.AmendSession.class,
+                            SetRolesCommand.class,
+                            AccountTermsCommands.ShowFeeTiers.class,
+                            AccountTermsCommands.SetFeeTier.class,
+                            AccountTermsCommands.SetAccountTier.class,
                             IndexFeedCommand.class)),
             new Group(
                     "Upgrade",

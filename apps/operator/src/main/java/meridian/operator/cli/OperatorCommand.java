@@ -55,6 +55,11 @@ public abstract class OperatorCommand extends ClusterCommand {
             return venue().request(request);
         } catch (RejectedException e) {
             RejectReason reason = e.rejection().reason();
+            if (reason == RejectReason.NotPermitted) {
+                throw new OperatorException("session " + sessionId
+                        + " is no operator's, or its roles do not allow this; see 'meridian set-roles " + sessionId
+                        + "' [" + reason + "]");
+            }
             throw explanations.containsKey(reason)
                     ? new OperatorException(explanations.get(reason) + " [" + reason + "]")
                     : e;

@@ -1,12 +1,14 @@
 package meridian.client.query;
 
 import java.util.List;
+import java.util.Optional;
 import meridian.protocol.sbe.AccountReportDecoder;
 import meridian.protocol.sbe.BalanceReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.PositionReportDecoder;
+import meridian.protocol.sbe.SubAccountReportDecoder;
 
-/** An account just after the record with this sequence number. Margin figures are in atoms of the margin asset. */
+/** An account just after the record with this sequence number. Margin figures are in atoms of the margin asset. Its parent is 0 unless it is a sub-account. */
 public record AccountStatement(
         long sequence,
         long timeNanos,
@@ -22,7 +24,10 @@ public record AccountStatement(
         long maintenanceMargin,
         long free,
         List<Balance> balances,
-        List<Position> positions) {
+        List<Position> positions,
+        Optional<FeeTier> feeTier,
+        int parentId,
+        List<Integer> subAccountIds) {
     public record Balance(int assetId, long balance, long holds) {}
 
     /** Size and cost are negative for a short. Buys and sells are the quantities of open orders. */
@@ -30,6 +35,9 @@ public record AccountStatement(
 
     static AccountStatement of(Replies replies) {
         AccountReportDecoder account = replies.only(new AccountReportDecoder());
+        int id = account.accountId();
+        List<Integer> family = replies.all(new SubAccountReportDecoder(), SubAccountReportDecoder::accountId);
+        boolean isSubAccount = family.contains(id);
         return new AccountStatement(
                 replies.sequence(),
                 replies.timeNanos(),
@@ -45,7 +53,10 @@ public record AccountStatement(
                 account.maintenanceMargin(),
                 account.free(),
                 replies.all(new BalanceReportDecoder(), AccountStatement::balance),
-                replies.all(new PositionReportDecoder(), AccountStatement::position));
+                replies.all(new PositionReportDecoder(), AccountStatement::position),
+                FeeTier.allOf(replies).stream().findFirst(),
+                isSubAccount ? replies.only(new SubAccountReportDecoder()).parentId() : 0,
+                isSubAccount ? List.of() : family);
     }
 
     private static Balance balance(BalanceReportDecoder report) {

@@ -1,6 +1,8 @@
 package meridian.client.query;
 
+import java.util.Set;
 import meridian.client.keys.ApiKey;
+import meridian.protocol.StaffRole;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SessionReportDecoder;
@@ -16,7 +18,8 @@ public record SessionTerms(
         boolean cancelOnDisconnect,
         int ordersPerSecond,
         int burst,
-        int firmBps) {
+        int firmBps,
+        Set<StaffRole> roles) {
     static SessionTerms of(SessionReportDecoder report) {
         return new SessionTerms(
                 report.sessionId(),
@@ -28,7 +31,8 @@ public record SessionTerms(
                 report.cancelOnDisconnect() == Flag.Yes,
                 report.ordersPerSecond(),
                 report.burst(),
-                report.firmBps());
+                report.firmBps(),
+                StaffRole.setOf(report.roles()));
     }
 
     public ApiKey key() {

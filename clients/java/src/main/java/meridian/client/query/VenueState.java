@@ -22,7 +22,8 @@ public record VenueState(
         int capacity,
         boolean withdrawalsFrozen,
         Map<Integer, Long> fees,
-        List<NodeState> nodes) {
+        List<NodeState> nodes,
+        List<FeeTier> feeTiers) {
     public record NodeState(int id, boolean live, int oldestRules, int newestRules, long lastAliveNanos) {
         static NodeState of(NodeReportDecoder node) {
             return new NodeState(
@@ -52,6 +53,7 @@ public record VenueState(
                 venue.capacity(),
                 venue.withdrawalsFrozen() == Flag.Yes,
                 fees,
-                replies.all(new NodeReportDecoder(), NodeState::of));
+                replies.all(new NodeReportDecoder(), NodeState::of),
+                FeeTier.allOf(replies));
     }
 }

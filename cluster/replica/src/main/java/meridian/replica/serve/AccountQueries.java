@@ -15,7 +15,7 @@ import meridian.protocol.sbe.OrdersQueryDecoder;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionKind;
 
-/** The queries about one account, which are for its own sessions, its clearing firm and operators. */
+/** The queries about one account, which are for its own and its parent's sessions, its clearing firm and operators. */
 record AccountQueries(Core core, SessionView asker, Reports reports) {
     static final Set<Integer> TEMPLATES = Set.of(
             AccountQueryDecoder.TEMPLATE_ID,
@@ -50,6 +50,7 @@ record AccountQueries(Core core, SessionView asker, Reports reports) {
     private boolean mayKnow(int accountId) {
         return asker.kind() == SessionKind.Operator
                 || accountId == asker.accountId()
+                || (asker.kind() == SessionKind.Trader && core.parentOf(accountId) == asker.accountId())
                 || (asker.kind() == SessionKind.Clearing
                         && core.firmOf(asker.id()).id() == core.clearingFirmOf(accountId));
     }

@@ -1,11 +1,15 @@
 package meridian.replica.serve;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import meridian.core.Core;
+import meridian.core.state.FeeTiers;
 import meridian.core.state.Transfers;
 import meridian.core.view.AccountView;
 import meridian.core.view.AmendedMarginView;
 import meridian.core.view.AssetView;
 import meridian.core.view.BalanceView;
+import meridian.core.view.FeeTierView;
 import meridian.core.view.FeedView;
 import meridian.core.view.InstrumentView;
 import meridian.core.view.Listing;
@@ -17,6 +21,7 @@ import meridian.protocol.QueryLimits;
 import meridian.protocol.sbe.AccountReportEncoder;
 import meridian.protocol.sbe.AssetReportEncoder;
 import meridian.protocol.sbe.BalanceReportEncoder;
+import meridian.protocol.sbe.FeeTierReportEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.MarginQueryDecoder;
@@ -26,6 +31,7 @@ import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionReportEncoder;
+import meridian.protocol.sbe.SubAccountReportEncoder;
 import meridian.protocol.sbe.TransferReportEncoder;
 import meridian.protocol.sbe.VenueReportEncoder;
 import meridian.protocol.soup.Packets;
@@ -47,6 +53,11 @@ record Reports(Core core, Packets answer) {
                 .free(account.margin().free())
                 .maxIcebergs(account.maxIcebergs())
                 .withdrawalsFrozen(flag(account.withdrawalsFrozen() || core.withdrawalsFrozen()));
+        feeTier(account.feeTier());
+        if (core.parentOf(account.id()) != 0) {
+            subAccount(account.id());
+        }
+        Arrays.stream(core.subAccounts(account.id())).forEach(this::subAccount);
         for (BalanceView balance : account.balances()) {
             answer.add(new BalanceReportEncoder())
                     .assetId((short) balance.assetId())
@@ -94,7 +105,8 @@ record Reports(Core core, Packets answer) {
                 .cancelOnDisconnect(flag(session.cancelOnDisconnect()))
                 .ordersPerSecond(session.ordersPerSecond())
                 .burst(session.burst())
-                .firmBps((short) session.firmBps());
+                .firmBps((short) session.firmBps())
+                .roles(session.roles());
     }
 
     void order(OwnOrderView order) {
@@ -188,6 +200,23 @@ record Reports(Core core, Packets answer) {
             }
         }
         fees();
+        IntStream.rangeClosed(1, FeeTiers.MAX_TIER).forEach(this::feeTier);
+    }
+
+    private void subAccount(int accountId) {
+        answer.add(new SubAccountReportEncoder()).accountId(accountId).parentId(core.parentOf(accountId));
+    }
+
+    private void feeTier(int number) {
+        FeeTierView tier = core.feeTier(number);
+        if (tier != null) {
+            answer.add(new FeeTierReportEncoder())
+                    .tier((short) number)
+                    .spotMakerBps((short) tier.spotMakerBps())
+                    .spotTakerBps((short) tier.spotTakerBps())
+                    .perpetualMakerBps((short) tier.perpetualMakerBps())
+                    .perpetualTakerBps((short) tier.perpetualTakerBps());
+        }
     }
 
     private void fees() {

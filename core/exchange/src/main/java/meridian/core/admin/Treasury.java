@@ -16,14 +16,15 @@ import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
+import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.TransferKind;
 import meridian.protocol.sbe.WithdrawDecoder;
 
-/** Money entering and leaving the venue. Each request returns null if it was carried out. */
+/** Money entering and leaving the venue, or moving within a family of accounts. Each request returns null if it was carried out. */
 public final class Treasury {
     private static final long MAX_SUPPLY = 1_000_000_000_000_000_000L;
-    private static final int FEE_ACCOUNT = 0;
+    static final int FEE_ACCOUNT = 0;
     private static final int WHOLE_VENUE = 0;
 
     private final State state;
@@ -61,6 +62,28 @@ public final class Treasury {
         Transfer withdrawal =
                 new Transfer(TransferKind.Withdrawal, request.accountId(), request.assetId(), request.amount());
         return once(sender, withdrawal, request.reference());
+    }
+
+    /** What could be withdrawn can be moved. The money stays in the venue, so neither the cover nor a freeze of the whole venue matters. */
+    public RejectReason onMoveFunds(int sendersAccount, MoveFundsDecoder request) {
+        if (state.version.finalised() < 4) {
+            return RejectReason.FeatureNotActive;
+        }
+        int from = request.fromAccountId();
+        int to = request.toAccountId();
+        if (!controls(sendersAccount, from) || !controls(sendersAccount, to)) {
+            return RejectReason.NotPermitted;
+        }
+        RejectReason refusal = checkAmount(request.assetId(), request.amount());
+        if (refusal != null || from == to) {
+            return refusal != null ? refusal : RejectReason.InvalidField;
+        }
+        refusal = checkOwnerCanPay(from, request.assetId(), request.amount());
+        if (refusal == null) {
+            updates.credit(owner, request.assetId(), -request.amount(), ChangeCause.SubAccountTransfer, to);
+            updates.credit(owner.moveTo(to), request.assetId(), request.amount(), ChangeCause.SubAccountTransfer, from);
+        }
+        return refusal;
     }
 
     public RejectReason onFreezeWithdrawals(FreezeWithdrawalsDecoder request) {
@@ -178,13 +201,14 @@ public final class Treasury {
         if (refusal != null) {
             return refusal;
         }
-        if (state.venue.areWithdrawalsFrozen() || (!fees && owner.areWithdrawalsFrozen())) {
+        if (state.venue.areWithdrawalsFrozen()) {
             return RejectReason.WithdrawalsFrozen;
         }
-        if (!fees && asset == Assets.MARGIN_ASSET && margin.isUnpriced(account)) {
-            return RejectReason.StaleIndex;
+        refusal = fees ? null : checkOwnerCanPay(account, asset, amount);
+        if (refusal != null) {
+            return refusal;
         }
-        if (fees ? amount > state.assets.fees(asset) : !margin.hasFree(account, asset, amount)) {
+        if (fees && amount > state.assets.fees(asset)) {
             return RejectReason.InsufficientFunds;
         }
         if (cover.amount() < (fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
@@ -197,6 +221,20 @@ public final class Treasury {
         }
         state.assets.addSupply(asset, -amount);
         return null;
+    }
+
+    private RejectReason checkOwnerCanPay(int account, int asset, long amount) {
+        if (owner.moveTo(account).areWithdrawalsFrozen()) {
+            return RejectReason.WithdrawalsFrozen;
+        }
+        if (asset == Assets.MARGIN_ASSET && margin.isUnpriced(account)) {
+            return RejectReason.StaleIndex;
+        }
+        return margin.hasFree(account, asset, amount) ? null : RejectReason.InsufficientFunds;
+    }
+
+    private boolean controls(int sendersAccount, int account) {
+        return account == sendersAccount || state.subAccounts.parentOf(account) == sendersAccount;
     }
 
     private RejectReason takeIn(int asset, long amount) {

@@ -23,6 +23,7 @@ public final class Account extends Cursor {
     private static final Column LIQUIDATIONS = LAYOUT.inWord(4).unsigned("liquidationCount", Integer.SIZE);
     private static final Column MAX_ICEBERGS = LAYOUT.inWord(3).unsigned("maxIcebergs", ICEBERG_BITS);
     private static final Column WITHDRAWALS_FROZEN = LAYOUT.inWord(3).unsigned("withdrawalsFrozen", Layout.FLAG_BITS);
+    private static final Column FEE_TIER = LAYOUT.inWord(3).unsigned("feeTier", 4);
     private static final Column OPEN_ORDERS = LAYOUT.inWord(3).derived("openOrders", Layout.ID_BITS);
     private static final Column HAS_RINGS = LAYOUT.inWord(3).derived("hasRings", Layout.FLAG_BITS);
     private static final Column POSITIONS = LAYOUT.inWord(4).derived("positions", Layout.SHORT_ID_BITS);
@@ -134,6 +135,14 @@ public final class Account extends Cursor {
 
     public void countPositions(int change) {
         count(POSITIONS, change);
+    }
+
+    public int feeTier() {
+        return getInt(FEE_TIER);
+    }
+
+    public void setFeeTier(int tier) {
+        set(FEE_TIER, tier);
     }
 
     public int maxIcebergs() {

@@ -20,6 +20,7 @@ public final class Logins extends DenseTable {
     private static final Column GATEWAY_INCARNATION = LAYOUT.signed("gatewayIncarnation", Integer.SIZE);
     private static final Column NEXT_OF_ACCOUNT = LAYOUT.unsigned("nextSessionId", Layout.ID_BITS);
     private static final Column LAST_OF_ACCOUNT = LAYOUT.unsigned("lastSessionId", Layout.ID_BITS);
+    private static final Column ROLES = LAYOUT.unsigned("roles", Byte.SIZE);
     private static final Column REPORTS = LAYOUT.number("clearingReports");
     private static final Column SINCE_LAST_REPORT = LAYOUT.number("sinceLastReport");
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
@@ -62,6 +63,15 @@ public final class Logins extends DenseTable {
     /** The session that was opened next for the same account, or 0. */
     public int nextOfAccount(int session) {
         return getInt(check(session), NEXT_OF_ACCOUNT);
+    }
+
+    /** Of an Operator. 0 is an administrator. */
+    public int roles(int session) {
+        return getInt(check(session), ROLES);
+    }
+
+    public void setRoles(int session, int roles) {
+        set(check(session), ROLES, roles);
     }
 
     public long credentialsSet() {

@@ -25,6 +25,8 @@ public final class State {
     public final RiskWatch riskWatch = store.add(new RiskWatch(store, venue));
     public final Drift drift = new Drift(venue, instruments);
     public final Accounts accounts = store.add(new Accounts(store));
+    public final FeeTiers feeTiers = store.add(new FeeTiers(store));
+    public final SubAccounts subAccounts = store.add(new SubAccounts(store));
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));
     public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));

@@ -61,9 +61,10 @@ final class Settlement {
     /** Settles both sides. Neither pays more than it holds for, and the venue's own orders pay nothing. */
     void settleTrade(Ticket maker, Ticket taker) {
         Instrument instrument = maker.instrument();
-        int takerBps =
-                taker.order.isImposed() ? 0 : Math.min(instrument.takerFeeBps(), taker.order.heldFeeBps(instrument));
-        int makerBps = Math.min(instrument.makerFeeBps(), maker.order.heldFeeBps(instrument));
+        int takerBps = taker.order.isImposed()
+                ? 0
+                : Math.min(state.feeTiers.takerBps(taker.account, instrument), taker.order.heldFeeBps(instrument));
+        int makerBps = Math.min(state.feeTiers.makerBps(maker.account, instrument), maker.order.heldFeeBps(instrument));
         // A rebate comes out of the taker's fee.
         settle(maker, Liquidity.Maker, Math.max(-takerBps, makerBps));
         if (taker.order.isImposed()) {

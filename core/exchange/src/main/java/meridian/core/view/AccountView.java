@@ -12,6 +12,7 @@ public record AccountView(
         int openOrders,
         int maxOpenOrders,
         int maxIcebergs,
+        int feeTier,
         long liquidationCount,
         MarginView margin,
         List<BalanceView> balances,

@@ -128,7 +128,8 @@ public abstract class ExchangeView {
                 session.isDisabled(),
                 session.firmBps(),
                 session.isReadOnly(),
-                logins.keyNonce(id));
+                logins.keyNonce(id),
+                logins.roles(id));
     }
 
     /** An account's sessions that are API keys, revoked or not, oldest first. */
@@ -173,10 +174,26 @@ public abstract class ExchangeView {
                 account.openOrders(),
                 account.maxOpenOrders(),
                 account.maxIcebergs(),
+                account.feeTier(),
                 account.liquidationCount(),
                 margin(id),
                 balances(id),
                 positions(id));
+    }
+
+    /** Null unless it is defined. */
+    public final FeeTierView feeTier(int tier) {
+        return state.feeTiers.view(tier);
+    }
+
+    /** 0 unless it is a sub-account. */
+    public final int parentOf(int accountId) {
+        return state.subAccounts.parentOf(accountId);
+    }
+
+    /** In ascending ID. */
+    public final int[] subAccounts(int accountId) {
+        return state.subAccounts.of(accountId).sorted().toArray();
     }
 
     public final MarginView margin(int accountId) {

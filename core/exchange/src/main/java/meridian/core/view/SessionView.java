@@ -18,4 +18,5 @@ public record SessionView(
         boolean disabled,
         int firmBps,
         boolean readOnly,
-        long keyNonce) {}
+        long keyNonce,
+        int roles) {}

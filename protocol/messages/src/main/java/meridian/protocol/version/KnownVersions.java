@@ -12,6 +12,7 @@ import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.FeeTierReportEncoder;
 import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FollowedThroughEncoder;
@@ -22,7 +23,9 @@ import meridian.protocol.sbe.MarginQueryEncoder;
 import meridian.protocol.sbe.MarginReportEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MassQuoteEncoder;
+import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.OrderQueryEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
@@ -42,6 +45,7 @@ import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.sbe.StopReplacedEncoder;
+import meridian.protocol.sbe.SubAccountReportEncoder;
 import meridian.protocol.sbe.TimelineStartedEncoder;
 
 /** The one place that says what each cluster version adds. docs/versions.md shows how to add one. */
@@ -104,7 +108,15 @@ public final class KnownVersions {
             .withState("timer")
             .withState("expiry")
             .withState("safeguardRows")
-            // Staff roles and fee tiers.
+            // Staff roles, fee tiers and sub-accounts.
+            .withState("login.roles")
+            .withState("account.feeTier")
+            .withState("feeTier")
+            .withState("subAccount")
+            .withMessage(OpenSubAccountEncoder.TEMPLATE_ID)
+            .withMessage(MoveFundsEncoder.TEMPLATE_ID)
+            .withMessage(FeeTierReportEncoder.TEMPLATE_ID)
+            .withMessage(SubAccountReportEncoder.TEMPLATE_ID)
             .withMessage(SetRolesEncoder.TEMPLATE_ID)
             .withMessage(SetFeeTierEncoder.TEMPLATE_ID)
             .withMessage(SetAccountTierEncoder.TEMPLATE_ID)

@@ -5,16 +5,18 @@ import meridian.core.Core;
 import meridian.core.state.Transfer;
 import meridian.protocol.Envelope;
 import meridian.protocol.ReferenceText;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.TransferKind;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
 
-/** The rows for an operator's request that has been carried out. Its outcome does not say what it was. */
+/** The rows for an operator's request, or a trader's transfer, that has been carried out. Its outcome does not say what it was. */
 final class OperatorRows {
     private final Core core;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -45,6 +47,16 @@ final class OperatorRows {
             case FundInsuranceDecoder.TEMPLATE_ID -> {
                 var payment = new FundInsuranceDecoder().wrapAndApplyHeader(request, 0, header);
                 addTransfer(batch, payment.reference(), payment::referenceText);
+            }
+            case MoveFundsDecoder.TEMPLATE_ID -> {
+                var move = new MoveFundsDecoder().wrapAndApplyHeader(request, 0, header);
+                batch.transfer(
+                                ChangeCause.SubAccountTransfer.name(),
+                                move.fromAccountId(),
+                                move.toAccountId(),
+                                move.assetId(),
+                                move.amount())
+                        .addNulls(1);
             }
             default -> {}
         }

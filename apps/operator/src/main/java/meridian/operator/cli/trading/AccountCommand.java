@@ -5,6 +5,7 @@ import static meridian.operator.venue.Catalogue.MARGIN_ASSET;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.cli.Table;
+import meridian.operator.cli.venue.AccountTermsCommands;
 import meridian.operator.venue.Catalogue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -40,6 +41,12 @@ public final class AccountCommand extends TraderCommand {
                         catalogue.money(balance.assetId(), balance.balance()),
                         catalogue.money(balance.assetId(), balance.holds())));
         balances.print(out());
+        account.feeTier().ifPresent(tier -> out().printf("%nIt is in %s.%n", AccountTermsCommands.describe(tier)));
+        if (account.parentId() != 0) {
+            out().printf("%nIt is a sub-account of account %d.%n", account.parentId());
+        } else if (!account.subAccountIds().isEmpty()) {
+            out().printf("%nIts sub-accounts are %s.%n", account.subAccountIds());
+        }
         if (!account.positions().isEmpty()) {
             out().println();
             printPositions(account, catalogue);

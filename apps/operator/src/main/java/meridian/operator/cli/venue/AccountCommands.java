@@ -1,7 +1,12 @@
 package meridian.operator.cli.venue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.OperatorClient;
+import meridian.client.Response;
 import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
@@ -9,6 +14,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.venue.NewPassword;
 import meridian.platform.NodeConfig;
 import meridian.protocol.Credential;
+import meridian.protocol.StaffRole;
 import meridian.protocol.sbe.SessionKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -84,25 +90,57 @@ public final class AccountCommands {
                         "Tell it only of its own orders, and not of its account's transfers and liquidations. An account can have 64 enabled sessions without this.")
         private boolean ordersOnly;
 
+        @Option(
+                names = "--roles",
+                split = ",",
+                paramLabel = "ROLE",
+                description =
+                        "Limit an operator to any of custody, markets, members, supervision and platform. Default: it may do everything.")
+        private Set<StaffRole> roles = EnumSet.noneOf(StaffRole.class);
+
         @Override
         public Integer call() {
             String password = Credential.newPassword();
             byte[] credential = credentialFor(kind, password);
+            if (!roles.isEmpty()) {
+                openWithRoles();
+            }
             String outcome = new NewPassword(venue(), newSessionId, password)
-                    .request(operator -> operator.openSession(
-                            newSessionId,
-                            kind,
-                            accountId,
-                            cancelOnDisconnect,
-                            ordersPerSecond,
-                            burst,
-                            credential,
-                            firmBps,
-                            ordersOnly));
+                    .request(operator -> roles.isEmpty()
+                            ? open(operator, credential)
+                            : operator.changeCredential(newSessionId, credential));
             out().printf(
                             "Opened session %d; its password is in %s (%s).%n",
                             newSessionId, venue().passwords().file(), outcome);
             return 0;
+        }
+
+        /** Nobody knows its password for as long as it is an administrator. */
+        private void openWithRoles() {
+            if (kind != SessionKind.Operator) {
+                throw new OperatorException("--roles needs --kind operator");
+            }
+            venue().request(operator -> open(operator, credentialFor(kind, Credential.newPassword())));
+            try {
+                sequenceOf(operator -> operator.setRoles(newSessionId, roles), SetRolesCommand.EXPLANATIONS);
+            } catch (OperatorException e) {
+                throw new OperatorException("session " + newSessionId
+                        + " is open, but needs 'meridian set-roles' and then 'meridian change-password': "
+                        + e.getMessage());
+            }
+        }
+
+        private CompletableFuture<Response.Done> open(OperatorClient operator, byte[] credential) {
+            return operator.openSession(
+                    newSessionId,
+                    kind,
+                    accountId,
+                    cancelOnDisconnect,
+                    ordersPerSecond,
+                    burst,
+                    credential,
+                    firmBps,
+                    ordersOnly);
         }
     }
 
