@@ -108,6 +108,11 @@ public final class Leadership implements ReplicatedLog {
     }
 
     @Override
+    public boolean isMovingSites() {
+        return members.leadsToAnotherSite();
+    }
+
+    @Override
     public boolean isWriting() {
         RatisServer ratis = raft.server();
         return ratis != null && ratis.flushedIndex() < appendedIndex;

@@ -35,6 +35,7 @@ public final class MemberChanges {
     private List<Integer> target;
     private FutureTask<Optional<String>> change;
     private volatile String step;
+    private volatile boolean toAnotherSite;
 
     MemberChanges(Node node, RaftMember raft, Leadership leadership) {
         this.node = node;
@@ -59,6 +60,10 @@ public final class MemberChanges {
         }
     }
 
+    boolean leadsToAnotherSite() {
+        return toAnotherSite && isUnderWay();
+    }
+
     public synchronized boolean isUnderWay() {
         return change != null && !change.isDone();
     }
@@ -66,6 +71,7 @@ public final class MemberChanges {
     private synchronized FutureTask<Optional<String>> beginOrJoin(List<Integer> members) throws IOException {
         if (change == null || change.isDone()) {
             target = members;
+            toAnotherSite = members.stream().anyMatch(id -> node.site().node(id).isEmpty());
             change = new FutureTask<>(() -> perform(members));
             node.background().execute(change);
         } else if (!target.equals(members)) {

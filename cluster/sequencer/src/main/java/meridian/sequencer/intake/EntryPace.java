@@ -9,6 +9,9 @@ import meridian.sequencer.numbering.Entry;
 final class EntryPace {
     static final long FITS_THE_LOAD = 0;
 
+    /** A newcomer is admitted only once it is under 16 entries behind, so fewer than that must fit in a round trip to its site. */
+    static final long BETWEEN_SITES_NANOS = 20_000_000;
+
     private static final long PERIOD_NANOS = 100_000_000;
 
     /** About 100,000 requests a second. */

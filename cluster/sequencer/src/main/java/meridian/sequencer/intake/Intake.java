@@ -115,7 +115,8 @@ public final class Intake implements LinkHandler {
     }
 
     private long restOfIntervalNanos(long nowNanos) {
-        return nextBytes > FULL_BYTES ? 0 : Math.max(0, pace.intervalNanos() - Math.abs(nowNanos - appendedNanos));
+        long intervalNanos = log.isMovingSites() ? EntryPace.BETWEEN_SITES_NANOS : pace.intervalNanos();
+        return nextBytes > FULL_BYTES ? 0 : Math.max(0, intervalNanos - Math.abs(nowNanos - appendedNanos));
     }
 
     private boolean mayAppend(long nowNanos) {

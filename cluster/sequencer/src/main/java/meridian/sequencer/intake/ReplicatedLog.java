@@ -20,4 +20,9 @@ public interface ReplicatedLog {
 
     /** Whether this member's own disk is still busy with an entry. */
     boolean isWriting();
+
+    /** Whether the log is being handed to members at another site. */
+    default boolean isMovingSites() {
+        return false;
+    }
 }
