@@ -3,6 +3,8 @@ package meridian.operator.cli.venue;
 import java.util.List;
 import java.util.Map;
 import meridian.client.OperatorClient;
+import meridian.client.RejectedException;
+import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
@@ -83,18 +85,32 @@ public final class MarketCommands {
         }
 
         private int resumeAll() {
-            List<Integer> ids = Catalogue.of(venue()).reference().instruments().stream()
+            List<Instrument> books = Catalogue.of(venue()).reference().instruments().stream()
                     .filter(instrument -> instrument.status() == InstrumentStatus.CancelOnly)
-                    .map(instrument -> instrument.id())
                     .toList();
             try (OperatorClient operator = venue().operator()) {
-                ids.stream()
-                        .map(id -> operator.setInstrumentStatus(id, InstrumentStatus.Open))
-                        .toList()
-                        .forEach(Venue::outcome);
+                var requests = books.stream()
+                        .map(book -> operator.setInstrumentStatus(book.id(), InstrumentStatus.Open))
+                        .toList();
+                int opened = 0;
+                for (int i = 0; i < books.size(); i++) {
+                    try {
+                        Venue.outcome(requests.get(i));
+                        opened++;
+                    } catch (RejectedException e) {
+                        RejectReason reason = e.rejection().reason();
+                        err().printf(
+                                        "%s was not opened%s [%s].%n",
+                                        books.get(i).symbol(),
+                                        reason == RejectReason.BookCrossed
+                                                ? ": its orders cross, so it needs 'meridian auction'"
+                                                : "",
+                                        reason);
+                    }
+                }
+                out().printf("%d books were in cancel-only, and are now Open.%n", opened);
+                return opened == books.size() ? 0 : 1;
             }
-            out().printf("%d books were in cancel-only, and are now Open.%n", ids.size());
-            return 0;
         }
     }
 
