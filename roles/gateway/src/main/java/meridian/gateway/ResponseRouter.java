@@ -8,6 +8,7 @@ import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
 import meridian.delivery.orders.AccountResponses;
+import meridian.delivery.orders.MayMove;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Miniature;
 import meridian.platform.NodeRole;
@@ -132,6 +133,8 @@ final class ResponseRouter implements Role {
                         Map.of(
                                 Standing.TOPIC,
                                 this::answer,
+                                MayMove.TOPIC,
+                                this::answerWhetherItMayMove,
                                 AccountResponses.TOPIC,
                                 question -> followed.onQuestion(question)));
                 followed = new FollowedAccounts(replica, frontEnds);
@@ -190,6 +193,16 @@ final class ResponseRouter implements Role {
                                 hasFirstResponse(claim, verdict),
                                 replica.venueNanos())
                         .answer(question));
+    }
+
+    private void answerWhetherItMayMove(Question question) {
+        int sessionId = MayMove.sessionId(question);
+        replica.ask(
+                core -> {
+                    SessionView session = core.session(sessionId);
+                    return session != null && !session.cancelOnDisconnect();
+                },
+                keepsOrders -> MayMove.answer(question, keepsOrders && holds(question, sessionId)));
     }
 
     private boolean hasFirstResponse(LoginClaim claim, LoginVerdict verdict) {

@@ -33,6 +33,11 @@ public final class ServerRota {
         return others.isEmpty() ? List.of(avoided) : others;
     }
 
+    /** From the one that this session prefers most. */
+    public List<InetSocketAddress> byPreference() {
+        return Collections.unmodifiableList(servers);
+    }
+
     /** For a client that has come to a server out of turn. */
     public void continueAfter(InetSocketAddress server) {
         next = (servers.indexOf(server) + 1) % servers.size();

@@ -23,6 +23,7 @@ import org.agrona.DirectBuffer;
 final class GatewayConnection implements LinkHandler {
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
     private static final DirectBuffer LOGOUT = Soup.packet(Soup.LOGOUT_REQUEST);
+    private static final DirectBuffer MAY_MOVE = new Notice(Notice.Code.MAY_MOVE, 0, "?").encode();
     private static final long IDLE_PATIENCE_NANOS = Soup.HEARTBEAT_NANOS * 5 / 2;
 
     private final Session session;
@@ -40,6 +41,7 @@ final class GatewayConnection implements LinkHandler {
 
     private long nextNumber;
     private int epoch;
+    private long zone;
     private Notice lastNotice;
     private long heardNanos;
     /** When the gateway last owed nothing, or showed that it hears this client. */
@@ -62,6 +64,20 @@ final class GatewayConnection implements LinkHandler {
     /** 0 until the gateway has said. */
     int epoch() {
         return epoch;
+    }
+
+    /** 0 unless the gateway has said. */
+    long zone() {
+        return zone;
+    }
+
+    boolean wasOpened() {
+        return open;
+    }
+
+    void askWhetherItMayMove() {
+        send(MAY_MOVE);
+        link.flush();
     }
 
     void logIn(LoginRequest request) {
@@ -249,6 +265,10 @@ final class GatewayConnection implements LinkHandler {
     }
 
     private void onNotice(Notice notice) {
+        if (notice.code() == Notice.Code.ZONE) {
+            zone = notice.number();
+            return;
+        }
         lastNotice = notice;
         if (notice.code() == Notice.Code.LOGGED_IN) {
             epoch = (int) notice.number();

@@ -25,7 +25,7 @@ import org.agrona.DirectBuffer;
  * LoggedIn} shows to be missing. It has no thread: many sessions can share the one that polls their network.
  */
 public final class Session implements Duty {
-    /** The reason that a listener is given after {@link #changeGateway}. */
+    /** The reason that a listener is given after {@link #changeGateway}, and when the session goes back to a gateway that has been repaired. */
     public static final String LEFT_BY_CHOICE = "left by choice";
 
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
@@ -46,6 +46,7 @@ public final class Session implements Duty {
     private final ServerRota rota;
     private final Backoff backoff;
     private final Standby standby;
+    private final Rebalancing rebalancing;
     private final OrderWindow window;
 
     private GatewayConnection connection;
@@ -88,6 +89,7 @@ public final class Session implements Duty {
         this.listener = listener;
         rota = new ServerRota(config.gateways(), config.sessionId());
         standby = new Standby(rota, this::dial, config.sessionId());
+        rebalancing = new Rebalancing(rota, this::dial, config.sessionId());
         nextResponse = config.firstResponse();
         timeline = config.timeline();
         connectNanos = cycleNanos = clock.nanoTime();
@@ -257,11 +259,15 @@ public final class Session implements Duty {
         if (overdueNanos(nowNanos) <= 0 && !connection.saysToAskOthers()) {
             dismissScouts();
             if (ready && keepsAStandby()) {
-                standby.poll(connection.gateway(), network, nowNanos);
+                standby.poll(connection, network, nowNanos);
+            }
+            if (ready && !paused) {
+                rebalancing.poll(connection, network, nowNanos);
             }
             return;
         }
         if (scouts == null) {
+            rebalancing.dismiss();
             scouts = new Scouts(
                     rota.othersThan(connection.gateway()),
                     this::dial,
@@ -323,6 +329,7 @@ public final class Session implements Duty {
         closed = true;
         ready = false;
         dismissScouts();
+        rebalancing.dismiss();
         GatewayConnection spare = standby.take();
         if (spare != null) {
             spare.logOut();
@@ -419,6 +426,7 @@ public final class Session implements Duty {
         unanswered.forEachInWindow(this::resend);
         ready = true;
         rota.succeeded();
+        rebalancing.onLoggedIn(connection.gateway(), clock.nanoTime());
         backoff.reset();
         connection.pauseReading(paused);
     }
@@ -437,7 +445,21 @@ public final class Session implements Duty {
             case NOT_AUTHORIZED, GONE, IN_THE_FUTURE, PROTOCOL_ERROR, SKIPPED_ID -> fail(notice.text());
             case OVERLOADED -> window.onOverload(nowNanos);
             case REPLACED -> onReplaced(nowNanos);
+            case MAY_MOVE -> moveTo(rebalancing.onAnswer(notice.number() == 1));
             default -> {}
+        }
+    }
+
+    private void moveTo(GatewayConnection preferred) {
+        if (preferred != null) {
+            GatewayConnection spare = standby.take();
+            standby.keep(preferred);
+            connection.end(LEFT_BY_CHOICE);
+            if (spare != null && (closed || spare.gateway().equals(preferred.gateway()))) {
+                spare.logOut();
+            } else {
+                standby.keep(spare);
+            }
         }
     }
 
@@ -448,14 +470,18 @@ public final class Session implements Duty {
     }
 
     void onDisconnected(GatewayConnection ended, String reason) {
+        if (rebalancing.onEnded(ended, clock.nanoTime())) {
+            return;
+        }
         if (ended != connection) {
             if (scouts == null) {
-                standby.onEnded();
+                standby.onEnded(ended);
             } else {
                 scouts.onEnded(ended, clock.nanoTime());
             }
             return;
         }
+        rebalancing.dismiss();
         connectNanos = cycleNanos + (rota.failed() ? backoff.next() : 0);
         GatewayConnection successor = scouts == null ? standby.take() : scouts.takeBest();
         dismissScouts();

@@ -7,6 +7,7 @@ import meridian.platform.net.LinkHandler;
 import meridian.protocol.Envelope;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
@@ -14,6 +15,8 @@ import org.agrona.DirectBuffer;
 /** Where clients' bytes arrive. Any that make no sense close their own connection, and nothing else. */
 final class ClientPackets implements LinkHandler {
     private static final Pattern SESSION_ID = Pattern.compile("[0-9]{1,6}");
+
+    private static final int LONGEST_QUESTION = 64;
 
     private final Connections connections;
     private final Sessions sessions;
@@ -46,7 +49,8 @@ final class ClientPackets implements LinkHandler {
         try {
             switch (length == 0 ? 0 : packet.getByte(offset)) {
                 case Soup.UNSEQUENCED_DATA -> onRequest(connection, packet, offset + 1, length - 1);
-                case Soup.CLIENT_HEARTBEAT, Soup.DEBUG -> onChatter(connection, length);
+                case Soup.CLIENT_HEARTBEAT -> onChatter(connection, length);
+                case Soup.DEBUG -> onDebug(connection, packet, offset, length);
                 case Soup.LOGIN_REQUEST -> onLogin(connection, LoginRequest.decode(packet, offset, length));
                 case Soup.LOGOUT_REQUEST -> connection.close();
                 default -> throw new MalformedPacketException("a client's packet has type L, U, R, O or +");
@@ -69,6 +73,17 @@ final class ClientPackets implements LinkHandler {
                     + Envelope.MAX_REQUEST_BYTES + " bytes, not " + length);
         }
         connection.session().onRequest(request, offset, length);
+    }
+
+    private void onDebug(Connection connection, DirectBuffer packet, int offset, int length)
+            throws MalformedPacketException {
+        onChatter(connection, length);
+        if (connection.accepted()
+                && connection.session() != null
+                && length <= LONGEST_QUESTION
+                && Notice.decode(packet, offset, length).code() == Code.MAY_MOVE) {
+            connection.session().onAskedWhetherItMayMove();
+        }
     }
 
     private void onChatter(Connection connection, int length) throws MalformedPacketException {

@@ -138,7 +138,14 @@ final class Connection extends Client {
         return toldScout != null && !loginRequested;
     }
 
+    private void tellZoneOnce() {
+        if (toldScout == null) {
+            connections.zone().ifPresent(zone -> tell(zone.code(), zone.number(), zone.text()));
+        }
+    }
+
     private void answerScout() {
+        tellZoneOnce();
         toldScout = connections.adviceToScouts();
         tell(toldScout.code(), toldScout.number(), toldScout.text());
     }
@@ -171,6 +178,7 @@ final class Connection extends Client {
     void accept(long timelineId, long firstResponse, int epoch) {
         accept(timelineId, firstResponse);
         tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
+        tellZoneOnce();
     }
 
     void accept(long timelineId, long firstResponse) {

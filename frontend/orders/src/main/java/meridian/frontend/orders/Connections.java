@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ final class Connections {
     private final long maxConnections;
     private final DeskStatus status;
     private final Supplier<Notice> adviceToScouts;
+    private final Optional<Notice> zone;
     private final ArrayList<Connection> all = new ArrayList<>();
     private final Queue<Connection> unflushed = new ArrayDeque<>();
 
@@ -80,6 +82,7 @@ final class Connections {
             boolean encrypted,
             HomeAddresses homes,
             Supplier<Notice> adviceToScouts,
+            Optional<Notice> zone,
             long nowNanos) {
         this.encrypted = encrypted;
         this.homes = homes;
@@ -88,6 +91,7 @@ final class Connections {
         standbys = new WaitingRoom<>(homes::isAnybodysHome);
         this.maxConnections = maxConnections;
         this.adviceToScouts = adviceToScouts;
+        this.zone = zone;
         this.status = status;
         this.nowNanos = nowNanos;
         roundNanos = nowNanos;
@@ -123,6 +127,11 @@ final class Connections {
 
     int freePlaces() {
         return (int) maxConnections - (all.size() - closed);
+    }
+
+    /** Empty if the cluster file names none. */
+    Optional<Notice> zone() {
+        return zone;
     }
 
     Notice adviceToScouts() {

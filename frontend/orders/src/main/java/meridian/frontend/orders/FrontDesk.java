@@ -80,7 +80,13 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
         maxConnections = reception.connectionsPerDesk();
         connections = new Connections(
-                status, maxConnections, network.isEncrypted(), reception.homes(), this::adviceToScouts, nowNanos);
+                status,
+                maxConnections,
+                network.isEncrypted(),
+                reception.homes(),
+                this::adviceToScouts,
+                reception.zone(),
+                nowNanos);
         intake = new Intake(node, ingress, timer);
         replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
         sessions = new Sessions(

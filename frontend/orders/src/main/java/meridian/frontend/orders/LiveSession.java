@@ -2,6 +2,8 @@ package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import meridian.delivery.Asker;
+import meridian.delivery.orders.MayMove;
 import meridian.delivery.orders.Waste;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedOutDecoder;
@@ -14,6 +16,8 @@ final class LiveSession {
     private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(45);
 
     private static final int FREE_COPIES = 4_096;
+    /** A session may ask this often whether it may move, and a replica has this long to answer. */
+    private static final long MOVE_QUESTION_NANOS = SECONDS.toNanos(5);
 
     private final Sessions sessions;
     private final Intake intake;
@@ -33,6 +37,7 @@ final class LiveSession {
 
     private long timedSinceNanos;
     private long toldTimeNanos;
+    private long askedToMoveNanos;
     /** Null unless the client has come from an earlier timeline. */
     private ResentRequests resent;
 
@@ -48,6 +53,7 @@ final class LiveSession {
         highestEarlierCopy = nextClientOrderId - 1 - FREE_COPIES;
         flow = new RequestFlow(intake, connection, id, epoch);
         toldTimeNanos = sessions.nowNanos();
+        askedToMoveNanos = toldTimeNanos - MOVE_QUESTION_NANOS;
     }
 
     Client connection() {
@@ -98,6 +104,32 @@ final class LiveSession {
         if (waste != 0) {
             flow.countWaste(waste);
         }
+    }
+
+    /** Only the core knows, since a session's terms can change while it is logged in. */
+    void onAskedWhetherItMayMove() {
+        long askedNanos = sessions.nowNanos();
+        if (askedNanos - askedToMoveNanos < MOVE_QUESTION_NANOS) {
+            return;
+        }
+        askedToMoveNanos = askedNanos;
+        sessions.replicas().ask(MayMove.TOPIC, MayMove.question(id), new Asker() {
+            @Override
+            public void onAnswer(DirectBuffer answer, int offset, int length) {
+                if (isWanted()) {
+                    boolean mayMove = MayMove.decode(answer, offset);
+                    connection.tell(
+                            Code.MAY_MOVE,
+                            mayMove ? 1 : 0,
+                            mayMove ? "a move cancels nothing" : "a move would cancel your orders");
+                }
+            }
+
+            @Override
+            public boolean isWanted() {
+                return !connection.isClosed() && sessions.nowNanos() - askedNanos < MOVE_QUESTION_NANOS;
+            }
+        });
     }
 
     private void refuse(long clientOrderId) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
@@ -20,6 +21,7 @@ import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.DeskAddress;
+import meridian.protocol.soup.Notice;
 import meridian.stream.ingress.Ingress;
 
 /**
@@ -67,6 +69,14 @@ final class Reception {
         int most = sharing > 1 ? MOST_DESKS_WHEN_SHARING : MOST_DESKS_BY_DEFAULT;
         // A simulation must not depend on the machine that it runs on.
         return (int) (set > 0 ? set : Miniature.ON ? 1 : Math.min(most, Math.max(1, Math.round(fitting))));
+    }
+
+    /** Strangers may ask, so it gives the zone a number and keeps its name back. */
+    Optional<Notice> zone() {
+        return Optional.of(node.config().zone())
+                .filter(zone -> !zone.isEmpty())
+                .map(zone -> new Notice(
+                        Notice.Code.ZONE, 1 + Integer.toUnsignedLong(zone.hashCode()), "keep your standby in another"));
     }
 
     DeliveryStatus delivery() {

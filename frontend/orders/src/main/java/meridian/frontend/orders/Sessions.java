@@ -33,6 +33,10 @@ final class Sessions implements MessageHandler {
         return replays;
     }
 
+    ReplicaPair replicas() {
+        return replicas;
+    }
+
     Intake intake() {
         return intake;
     }

@@ -103,9 +103,6 @@ class MovingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K37: nobody moves to a front end that has restarted",
-            withExceptions = AssertionError.class)
     void sessionsSpreadOutAgainAfterARestart() {
         List<LibraryClient> crowd = crowd();
         venue.frontEnd(1).kill();
@@ -114,6 +111,52 @@ class MovingTest {
         venue.runMillis(60_000);
 
         assertThat(venue.frontEnd(1).gauge("sessions")).isGreaterThan(crowd.size() / 6);
+    }
+
+    @Test
+    void butNotThoseThatWouldLoseTheirOrders() {
+        LibraryClient cautious = new LibraryClient(venue, SteppedVenue.CAUTIOUS);
+        restartFrontEndOf(cautious);
+        cautious.order();
+        venue.runMillis(60_000);
+
+        assertThat(cautious.logins).isEqualTo(2);
+        assertThat(cautious.responses).last().isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
+    void aSessionThatGoesBackWhileItTradesHardlyWaits() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        SteppedFrontEnd restarted = restartFrontEndOf(alice);
+        trade(List.of(alice), 45_000);
+
+        assertThat(alice.frontEnd()).isSameAs(restarted);
+        assertThat(alice.outcomes()).hasSize(900).hasOnlyElementsOfType(Response.OrderAccepted.class);
+        assertThat(alice.longestWaitMillis).isLessThan(50);
+    }
+
+    private SteppedFrontEnd restartFrontEndOf(LibraryClient client) {
+        int number = venue.frontEnds().indexOf(client.frontEnd()) + 1;
+        venue.frontEnd(number).kill();
+        venue.runMillis(1_000);
+        venue.restart(number);
+        return venue.frontEnd(number);
+    }
+
+    @Test
+    void whenAZoneIsLostItsSessionsHaveStandbysInAnother() {
+        SteppedVenue zoned = SteppedVenue.inZones("a", "a", "a", "b");
+        List<LibraryClient> crowd = IntStream.rangeClosed(SteppedVenue.FIRST_OF_CROWD, SteppedVenue.LAST_OF_CROWD)
+                .mapToObj(id -> new LibraryClient(zoned, id))
+                .toList();
+        zoned.runMillis(60_000);
+
+        // Each session is logged in there, or has its standby there.
+        assertThat(zoned.frontEnd(4).gauge("connections")).isGreaterThanOrEqualTo(crowd.size());
+        zoned.frontEnds().subList(0, 3).forEach(frontEnd -> frontEnd.frozen = true);
+        crowd.forEach(LibraryClient::order);
+        zoned.runMillis(3_000);
+        assertThat(LibraryClient.worstWaitMillis(crowd)).isLessThan(1_000);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
@@ -99,7 +100,15 @@ final class SteppedVenue implements Clock {
         return new SteppedVenue(Setting.GATEWAY_CONNECTIONS.defaultValue(), 1, false, List.of(hosts));
     }
 
-    private SteppedVenue(long connectionsPerFrontEnd, int desks, boolean tls, List<String> hosts) {
+    /** One front end in each of these, on a machine of its own and under TLS. */
+    static SteppedVenue inZones(String... zones) {
+        List<String> hosts = IntStream.rangeClosed(1, zones.length)
+                .mapToObj(number -> "10.0.3." + number)
+                .toList();
+        return new SteppedVenue(Setting.GATEWAY_CONNECTIONS.defaultValue(), 1, true, hosts, zones);
+    }
+
+    private SteppedVenue(long connectionsPerFrontEnd, int desks, boolean tls, List<String> hosts, String... zones) {
         this.tls = tls;
         ClusterConfig local = new ClusterLayout(Path.of("unused"))
                 .nodes(NodeRole.GATEWAY, 3)
@@ -111,7 +120,9 @@ final class SteppedVenue implements Clock {
         List<NodeConfig> nodes = new ArrayList<>(local.nodes());
         for (int index = 0; index < hosts.size(); index++) {
             NodeConfig frontEnd = local.nodes(NodeRole.ORDERS).get(index);
-            nodes.set(nodes.indexOf(frontEnd), movedTo(hosts.get(index), frontEnd));
+            nodes.set(
+                    nodes.indexOf(frontEnd),
+                    movedTo(hosts.get(index), zones.length == 0 ? "" : zones[index], frontEnd));
         }
         cluster = new ClusterConfig(local.name(), local.operatorCredential(), nodes, local.settings(), local.keys());
         openForTrading();
@@ -166,13 +177,14 @@ final class SteppedVenue implements Clock {
 
     /** Starts a second process under a front end's name, on another machine, and returns the number that it goes by here. */
     int startTwin(int number) {
-        frontEnds.add(
-                new SteppedFrontEnd(this, movedTo("10.0.2.1", frontEnd(number).config()), ++incarnations));
+        frontEnds.add(new SteppedFrontEnd(
+                this, movedTo("10.0.2.1", "", frontEnd(number).config()), ++incarnations));
         return frontEnds.size();
     }
 
-    private static NodeConfig movedTo(String host, NodeConfig node) {
-        return new NodeConfig(node.id(), node.name(), node.roles(), host, node.port(), node.directory());
+    private static NodeConfig movedTo(String host, String zone, NodeConfig node) {
+        return new NodeConfig(
+                node.id(), node.name(), node.roles(), host, host, host, node.port(), node.directory(), zone);
     }
 
     SimulatedNetwork newNetwork(String host) {

@@ -38,6 +38,10 @@ public record Notice(Code code, long number, String text) {
          * login or the subscription follows.
          */
         HISTORY_LOST,
+        /** Front ends with the same number may be lost together. Sent once on each connection, if the venue names its zones. */
+        ZONE,
+        /** Asked by a client, and answered with 1 if its session would lose no order by moving to another front end, or else with 0. */
+        MAY_MOVE,
 
         // The connection is closed after each of the rest.
 
