@@ -11,6 +11,7 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Maker;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
+import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
@@ -84,6 +85,23 @@ class TimeLimitsTest {
         alice.cancels(1);
         alice.sells(2).at(102);
         send.tick();
+
+        exchange.expectAsks(SPOT, level(2, 102));
+    }
+
+    @Test
+    void aSessionWhoseTimerHasRunOutReachesItsOwnOrdersAndNotTheLastSenders() {
+        alice.sells(1).at(101);
+        Maker.of(alice).cancelsAfter(500);
+        send.advance(SECOND);
+        long bobs = bob.sells(2).at(102);
+
+        send.write(new CancelAccountOrderEncoder()::wrapAndApplyHeader)
+                .sessionId(bob.session())
+                .orderRef(bobs);
+        send.request(alice.session());
+        alice.isRefused(RejectReason.CancelUnfinished);
+        alice.cancels(1);
 
         exchange.expectAsks(SPOT, level(2, 102));
     }

@@ -2,10 +2,12 @@ package meridian.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import meridian.core.Core;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,8 +19,8 @@ final class GeneratedVenue {
     private final List<Entry> entries = new ArrayList<>();
     private final Core core;
 
-    GeneratedVenue(long seed, int records) {
-        SequenceGenerator generator = new SequenceGenerator(seed, seed % 2 == 0, this::keep);
+    GeneratedVenue(long seed, int records, Feature... features) {
+        SequenceGenerator generator = new SequenceGenerator(seed, seed % 2 == 0, Set.of(features), this::keep);
         core = new Core(generator);
         generator.generateUpTo(records);
     }

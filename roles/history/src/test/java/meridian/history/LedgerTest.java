@@ -35,7 +35,9 @@ import meridian.history.sql.Progress;
 import meridian.history.sql.Sql;
 import meridian.history.sql.Upkeep;
 import meridian.platform.config.DatabaseFile;
+import meridian.protocol.Quotes;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.reference.generate.Feature;
 import meridian.stream.block.Timelines;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +91,34 @@ class LedgerTest {
                         "Settlement",
                         "fees taken out",
                         "a funding time");
+    }
+
+    @Test
+    void theEventsOfQuotesAddUpToThoseThatAreOpen() throws SQLException {
+        Set<String> seen = new HashSet<>();
+        for (int seed = 1; seed <= 4; seed++) {
+            Database database = database("quotes-" + seed);
+            Core core = write(new GeneratedVenue(seed, HALF, Feature.QUOTES), database, 0, HALF);
+            String ofQuotes = " from order_events where order_ref > " + Quotes.orderRef(0, 1);
+            List<String> open = new ArrayList<>();
+            for (String sessionId : select(database, "select distinct session_id" + ofQuotes)) {
+                for (int book = 1; book <= Core.MAX_INSTRUMENT_ID; book++) {
+                    core.ownOrders()
+                            .quotes(Integer.parseInt(sessionId), book)
+                            .forEach(quote -> open.add(sessionId + " " + quote.orderRef() + " " + quote.quantity()));
+                }
+            }
+
+            assertThat(select(
+                            database,
+                            "select session_id, order_ref, min(quantity)" + ofQuotes
+                                    + " and (session_id, order_ref) not in (select session_id, order_ref from fills where open_quantity = 0)"
+                                    + " group by 1, 2 having sum(event = 'Cancelled') = 0"))
+                    .containsExactlyInAnyOrderElementsOf(open);
+            seen.addAll(select(database, "select distinct event" + ofQuotes));
+            seen.add(open.isEmpty() ? "none open" : "some open");
+        }
+        assertThat(seen).contains("Accepted", "Replaced", "Cancelled", "some open");
     }
 
     @Test

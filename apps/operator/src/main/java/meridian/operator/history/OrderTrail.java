@@ -9,6 +9,7 @@ import meridian.operator.OperatorException;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
+import meridian.protocol.Quotes;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookOrderReducedDecoder;
@@ -17,12 +18,14 @@ import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
+import meridian.protocol.sbe.QuoteAcceptedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.StopReplacedDecoder;
@@ -46,20 +49,28 @@ public final class OrderTrail implements OutputHandler {
 
     /** Returns whether the order's life has ended. */
     public boolean follow(Past past, long to) {
-        Core core = past.coreAt(orderId - 1, this);
-        past.readWhile(orderId, to, () -> !finished, (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+        long created = Quotes.sequenceOf(orderId);
+        int entry = Quotes.entryOf(orderId);
+        Core core = past.coreAt(created - 1, this);
+        past.readWhile(created, to, () -> !finished, (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
             int templateId = kind == RecordKind.REQUEST && length >= Envelope.MIN_REQUEST_BYTES
                     ? Envelope.templateId(payload, offset)
                     : 0;
-            if (sequence == orderId) {
-                if (templateId != NewOrderDecoder.TEMPLATE_ID && templateId != ExtendedOrderDecoder.TEMPLATE_ID) {
-                    throw new OperatorException("record " + orderId + " is no new order");
+            if (sequence == created) {
+                if (entry != 0
+                        ? templateId != MassQuoteDecoder.TEMPLATE_ID
+                        : templateId != NewOrderDecoder.TEMPLATE_ID && templateId != ExtendedOrderDecoder.TEMPLATE_ID) {
+                    throw new OperatorException(
+                            "record " + created + " is no " + (entry == 0 ? "new order" : "mass quote"));
                 }
                 sessionId = writerId;
-                orderRef = Envelope.requestId(payload, offset);
+                orderRef = Quotes.orderRef(Envelope.requestId(payload, offset), entry);
             }
-            namedByRequest = sequence == orderId || writerId == sessionId && names(templateId, payload, offset, length);
+            namedByRequest = sequence == created || writerId == sessionId && names(templateId, payload, offset, length);
             core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            // No response says that a quote has been withdrawn.
+            finished |= entry != 0
+                    && core.ownOrders().find(core.session(sessionId).accountId(), sessionId, orderRef) == null;
             if (!lines.isEmpty()) {
                 transcript.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
                 lines.forEach(Runnable::run);
@@ -94,6 +105,7 @@ public final class OrderTrail implements OutputHandler {
         return switch (Envelope.templateId(message, offset)) {
             case OrderAcceptedDecoder.TEMPLATE_ID,
                     ExtendedOrderAcceptedDecoder.TEMPLATE_ID,
+                    QuoteAcceptedDecoder.TEMPLATE_ID,
                     RejectedDecoder.TEMPLATE_ID -> namedByRequest;
             case OrderFilledDecoder.TEMPLATE_ID,
                     OrderCancelledDecoder.TEMPLATE_ID,

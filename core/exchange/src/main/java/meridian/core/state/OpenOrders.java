@@ -173,6 +173,11 @@ public final class OpenOrders {
         quotesBySession.select(account, session, instrument, Long.MAX_VALUE, limit, selection);
     }
 
+    /** Gives the visitor a session's quotes on one book, oldest first, until it returns false. */
+    public void visitQuotes(Account account, int session, int instrument, IntPredicate visitor) {
+        quotesBySession.visit(account, session, instrument, 0, NONE, visitor);
+    }
+
     public void selectIcebergs(Instrument instrument, Selection selection) {
         for (int row = instrument.firstIceberg(); row != NONE; row = (int) orders.get(row, Order.ICEBERGS.next())) {
             selection.offer(row);

@@ -38,6 +38,18 @@ public final class OwnOrders {
         return account.find(accountId) && state.openOrders.find(account, sessionId, orderRef, order) ? view() : null;
     }
 
+    /** Takes any IDs at all. */
+    public List<OwnOrderView> quotes(int sessionId, int instrumentId) {
+        List<OwnOrderView> quotes = new ArrayList<>();
+        if (session.find(sessionId) && session.quotes() > 0) {
+            state.openOrders.visitQuotes(account.moveTo(session.account()), sessionId, instrumentId, row -> {
+                order.moveTo(row);
+                return quotes.add(view());
+            });
+        }
+        return quotes;
+    }
+
     /** The order may have ended. */
     public OwnOrderView tagged(int accountId, byte[] field) {
         System.arraycopy(field, 0, tag.bytes, 0, tag.bytes.length);

@@ -1,7 +1,9 @@
 package meridian.history.rows;
 
 import java.util.function.IntUnaryOperator;
+import meridian.core.view.OwnOrderView;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
@@ -86,10 +88,38 @@ final class OrderRows {
 
     void onCancelled(Batch batch, int sessionId, DirectBuffer response, int offset) {
         cancelled.wrapAndApplyHeader(response, offset, header);
-        event(batch, sessionId, cancelled.orderRef(), "Cancelled")
-                .add(cancelled.quantity())
+        cancellation(batch, sessionId, cancelled.orderRef(), cancelled.quantity(), cancelled.reason());
+    }
+
+    void onQuoteEntered(Batch batch, OwnOrderView quote) {
+        event(batch, quote.sessionId(), quote.orderRef(), "Accepted")
+                .add(quote.quantity())
+                .add(quote.price())
+                .add(quote.instrumentId())
+                .add(quote.side())
+                .add(quote.type())
+                .add(quote.timeInForce())
+                .addNulls(1)
+                .add(0)
+                .addNulls(4);
+    }
+
+    void onQuoteReduced(Batch batch, OwnOrderView quote) {
+        event(batch, quote.sessionId(), quote.orderRef(), "Replaced")
+                .add(quote.quantity())
+                .add(quote.price())
+                .addNulls(10);
+    }
+
+    void onQuoteWithdrawn(Batch batch, OwnOrderView quote) {
+        cancellation(batch, quote.sessionId(), quote.orderRef(), quote.openQuantity(), CancelReason.Requested);
+    }
+
+    private void cancellation(Batch batch, int sessionId, long orderRef, long quantity, CancelReason reason) {
+        event(batch, sessionId, orderRef, "Cancelled")
+                .add(quantity)
                 .addNulls(5)
-                .add(cancelled.reason())
+                .add(reason)
                 .addNulls(5);
     }
 

@@ -15,6 +15,7 @@ import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
+import meridian.protocol.sbe.QuoteAcceptedDecoder;
 import meridian.protocol.sbe.StopReplacedDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,6 +28,7 @@ public final class Recorder implements RecordHandler {
     private final RecordOutput output;
     private final TradeRows trades;
     private final OrderRows orders;
+    private final QuoteRows quotes;
     private final OperatorRows operations;
     private final UnsafeBuffer request = new UnsafeBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -44,6 +46,7 @@ public final class Recorder implements RecordHandler {
         this.output = output;
         trades = new TradeRows(core);
         orders = new OrderRows(trades::accountOf);
+        quotes = new QuoteRows(core.ownOrders(), orders);
         operations = new OperatorRows(core);
         firstRecorded = after + 1;
         batch = new Batch(after);
@@ -62,6 +65,9 @@ public final class Recorder implements RecordHandler {
             readFundingIndexes();
         }
         output.clear();
+        if (kind == RecordKind.REQUEST) {
+            quotes.beforeRequest(writerId, payload, offset, length);
+        }
         core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         if (sequence < firstRecorded) {
             return;
@@ -95,6 +101,7 @@ public final class Recorder implements RecordHandler {
                 orders.onReplaced(batch, key, message, offset);
             case OrderTriggeredDecoder.TEMPLATE_ID -> orders.onTriggered(batch, key, message, offset);
             case OrderCancelledDecoder.TEMPLATE_ID -> orders.onCancelled(batch, key, message, offset);
+            case QuoteAcceptedDecoder.TEMPLATE_ID -> quotes.onAccepted(batch, key);
             case OrderFilledDecoder.TEMPLATE_ID -> trades.onFilled(batch, key, message, offset);
             case LiquidatedDecoder.TEMPLATE_ID -> trades.onLiquidated(batch, key, message, offset);
             case DoneDecoder.TEMPLATE_ID -> operations.onDone(batch, request);

@@ -40,7 +40,10 @@ public final class ReplayCommand extends ClusterCommand {
     @Option(names = "--actions", description = "Show only what operators asked of nodes. Default: in all that is kept.")
     private boolean actions;
 
-    @Option(names = "--order", paramLabel = "ID", description = "Follow the order that this record created.")
+    @Option(
+            names = "--order",
+            paramLabel = "ID",
+            description = "Follow the order that this record created, or the quote with this ID.")
     private Long orderId;
 
     @Option(
