@@ -30,7 +30,7 @@ final class OldCluster implements AutoCloseable {
         return builtBy("../../.ci/old-release");
     }
 
-    static Path builtBy(String script) throws IOException {
+    static Path builtBy(String... script) throws IOException {
         return Path.of(output(new ProcessBuilder(script))
                 .lines()
                 .reduce((first, last) -> last)

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two releases with different cluster versions, under clients of release 0.2.0. testing/upgrade/run sets the properties. */
 class ReleaseUpgradeTest {
@@ -32,7 +36,8 @@ class ReleaseUpgradeTest {
     private static final boolean IN_FULL = LONGEST_WAIT_MILLIS != null;
     private static final String STRAGGLER = "risk-2";
 
-    private static Path newerHome;
+    /** Null if the newer release is this checkout, as the test runs it. */
+    private Path newerHome;
 
     private Distribution older;
     private Distribution newer;
@@ -43,7 +48,7 @@ class ReleaseUpgradeTest {
     @Test
     @Timeout(1_200)
     void theVenueMovesToTheNextClusterVersionAndBackWhileItTrades(@TempDir Path directory) throws IOException {
-        start(directory);
+        start(directory, lastRelease());
         outside.startSteadyClients(Integer.getInteger("upgrade.rate", 50));
 
         roll(newer);
@@ -52,34 +57,38 @@ class ReleaseUpgradeTest {
         } else {
             meridian("cluster-version --activate " + version);
         }
-        assertThatThrownBy(() -> roll(older)).hasMessageContainingAll("nothing was stopped", "--roll-back");
-        expectAgreement();
+        try (NewOrderTypes trader = tradeWhatIsNew()) {
+            assertThatThrownBy(() -> roll(older)).hasMessageContainingAll("nothing was stopped", "--roll-back");
+            expectAgreement();
 
-        meridian("cluster-version --roll-back");
-        if (IN_FULL) {
-            roll(older);
-        } else {
-            restartAllOn(older);
+            meridian("cluster-version --roll-back");
+            Optional.ofNullable(trader).ifPresent(NewOrderTypes::expectToBeToldOfTheRollback);
+            if (IN_FULL) {
+                roll(older);
+            } else {
+                restartAllOn(older);
+            }
+            Optional.ofNullable(trader).ifPresent(NewOrderTypes::expectTheOlderReleaseToHaveKeptAll);
         }
         expectAgreement();
 
-        if (IN_FULL) {
-            goForwardForGood();
-        }
+        goForwardForGood();
         String summary = outside.finishSteadyClients();
         System.out.println(summary);
         if (IN_FULL) {
             assertThat(Long.valueOf(summary.substring(0, summary.indexOf(' '))))
                     .isLessThanOrEqualTo(LONGEST_WAIT_MILLIS);
         }
+        meridian("reconcile");
         expectNoDispute();
     }
 
     /** A roll is over too soon for most of this to happen in it by chance. */
-    @Test
+    @ParameterizedTest
+    @MethodSource("olderReleases")
     @Timeout(600)
-    void theTwoReleasesMakeTheSameBytesSideBySide(@TempDir Path directory) throws IOException {
-        start(directory);
+    void theTwoReleasesMakeTheSameBytesSideBySide(String olderRelease, @TempDir Path directory) throws IOException {
+        start(directory, olderRelease);
         cluster.stop();
         for (NodeConfig node : cluster.config().nodes()) {
             cluster.start(node.name(), node.name().endsWith("-1") ? newer : older); // This begins a timeline.
@@ -107,12 +116,25 @@ class ReleaseUpgradeTest {
         }
     }
 
-    private void start(Path directory) throws IOException {
-        older = Distribution.named(System.getProperty("upgrade.old", "current"));
-        if (newerHome == null) {
-            newerHome = newerRelease();
-        }
-        newer = Distribution.at(newerHome);
+    /** This checkout must also be fit to be the older one, since it cannot be mended once it has been released. */
+    static List<String> olderReleases() throws IOException {
+        return IN_FULL ? List.of(lastRelease()) : List.of(lastRelease(), "current");
+    }
+
+    private static String lastRelease() throws IOException {
+        String named = System.getProperty("upgrade.old");
+        return named != null
+                ? named
+                : OldCluster.builtBy(
+                                "../../.ci/old-release",
+                                ReleasedFormatsTest.commits().get(0))
+                        .toString();
+    }
+
+    private void start(Path directory, String olderRelease) throws IOException {
+        older = Distribution.named(olderRelease);
+        newerHome = newerRelease();
+        newer = newerHome == null ? Distribution.current() : Distribution.at(newerHome);
         version = newer.newestClusterVersion();
         assertThat(older.newestClusterVersion())
                 .as("the older release's cluster version")
@@ -133,9 +155,16 @@ class ReleaseUpgradeTest {
     /** A checkout that has no new cluster version yet is given one. */
     private Path newerRelease() throws IOException {
         String named = System.getProperty("upgrade.new");
-        boolean isNewer =
-                named != null && Distribution.named(named).newestClusterVersion() > older.newestClusterVersion();
-        return isNewer ? Path.of(named) : OldCluster.builtBy("../../testing/upgrade/next-version");
+        if (Distribution.named(named == null ? "current" : named).newestClusterVersion()
+                <= older.newestClusterVersion()) {
+            return OldCluster.builtBy("../../testing/upgrade/next-version");
+        }
+        return named == null ? null : Path.of(named);
+    }
+
+    /** Null on the way to any other version. */
+    private NewOrderTypes tradeWhatIsNew() {
+        return version == NewOrderTypes.VERSION ? new NewOrderTypes(cluster.venue()) : null;
     }
 
     @AfterEach
@@ -169,18 +198,23 @@ class ReleaseUpgradeTest {
     }
 
     private void goForwardForGood() throws IOException {
-        new RollingUpgrade(cluster, newer, line -> {
-                    if (line.startsWith("[5/")) {
-                        killTheLeader();
-                    }
-                })
-                .run();
+        if (IN_FULL) {
+            new RollingUpgrade(cluster, newer, line -> {
+                        if (line.startsWith("[5/")) {
+                            killTheLeader();
+                        }
+                    })
+                    .run();
+        } else {
+            restartAllOn(newer);
+        }
         assertThat(activate().status()).isZero();
+        CloseHelper.close(tradeWhatIsNew());
         meridian("cluster-version --finalise " + version);
-        if (newerHome.endsWith("next-version")) {
+        if (newerHome != null && newerHome.endsWith("next-version")) {
             outside.run(newerHome, "badge-account " + ExampleVenue.ALICE + " 7");
         }
-        meridian("order buy 0.01 BTC-USD 59000");
+        meridian("order buy 0.01 BTC-USD 59000 --tag final");
         meridian("snapshot");
         expectAgreement();
         assertThatThrownBy(() -> roll(older)).hasMessageContaining("there is no way back");
@@ -208,7 +242,9 @@ class ReleaseUpgradeTest {
 
     /** Only the newer release can replay all of it. */
     private void expectAgreement() throws IOException {
-        assertThat(outside.run(newerHome, "hashes --replay")).contains("all that answered agree");
+        String command = "hashes --replay";
+        assertThat(newerHome == null ? Shell.succeed(cluster.directory(), command) : outside.run(newerHome, command))
+                .contains("all that answered agree");
     }
 
     private Shell.Result activate() {

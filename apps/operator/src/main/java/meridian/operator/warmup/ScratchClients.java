@@ -101,7 +101,7 @@ final class ScratchClients implements Duty {
     private void trade(Session session, ScratchTrader trader) {
         boolean flood = random.nextInt(10 * REQUESTS_PER_BURST) == 0;
         for (int left = flood ? REQUESTS_PER_BURST : random.nextInt(1, 3); left > 0; left--) {
-            trader.writeRequest(request, session.nextClientOrderId());
+            trader.writeRequest(request, session.nextClientOrderId(), Clock.SYSTEM.epochNanos());
             session.send(request.buffer(), 0, request.length());
         }
         if (random.nextInt(100) == 0) {

@@ -5,15 +5,23 @@ import static meridian.operator.warmup.ScratchMarket.MID;
 import static meridian.operator.warmup.ScratchMarket.TICK;
 
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import meridian.protocol.Quotes;
+import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -30,9 +38,11 @@ final class ScratchTrader {
         random = new SplittableRandom(sessionId);
     }
 
-    void writeRequest(Message request, long clientOrderId) {
+    void writeRequest(Message request, long clientOrderId, long nowNanos) {
         int percentile = random.nextInt(100);
-        if (percentile < 46 || orderRefs.isEmpty()) {
+        if (oneIn(50)) {
+            useRarerTerms(request, clientOrderId, nowNanos);
+        } else if (percentile < 46 || orderRefs.isEmpty()) {
             rest(request, clientOrderId);
         } else if (percentile < 78) {
             request.begin(new CancelOrderEncoder()).orderRef(orderRefs.fastUnorderedRemove(anyOrder()));
@@ -76,6 +86,48 @@ final class ScratchTrader {
         }
         if (oneIn(6)) {
             order.reduceOnly(Flag.Yes);
+        }
+    }
+
+    /** Or the first stop, tag or quote would discard the compiled core, in every replica at the same moment. */
+    private void useRarerTerms(Message request, long clientOrderId, long nowNanos) {
+        switch (random.nextInt(8)) {
+            case 0 -> quote(request);
+            case 1 ->
+                request.begin(new SetProtectionEncoder()).windowMillis(100).maxFills(3);
+            case 2 -> request.begin(new CancelAfterEncoder()).millis(oneIn(20) ? 500 : 0);
+            default -> {
+                rest(request, clientOrderId);
+                addTerms(request.extendTo(new ExtendedOrderEncoder()), clientOrderId, nowNanos);
+            }
+        }
+    }
+
+    private void addTerms(ExtendedOrderEncoder order, long clientOrderId, long nowNanos) {
+        if (oneIn(2)) {
+            order.tag(Long.toString(clientOrderId));
+        }
+        if (oneIn(3)) {
+            order.expiresAt(nowNanos + TimeUnit.MILLISECONDS.toNanos(random.nextInt(1_000)));
+        }
+        if (oneIn(2)) {
+            order.triggerKind(oneIn(2) ? TriggerKind.Stop : TriggerKind.TakeProfit)
+                    .triggerSource(oneIn(2) ? TriggerSource.Mark : TriggerSource.LastTrade)
+                    .triggerPrice(priceOf(random.nextInt(2 * LEVELS)));
+        }
+    }
+
+    private void quote(Message request) {
+        short levels = (short) (Quotes.MAX_ENTRIES / 2);
+        MassQuoteEncoder quote = request.begin(new MassQuoteEncoder())
+                .instrumentId(anyInstrument())
+                .bids(levels)
+                .asks(levels);
+        int nearest = random.nextInt(1, levels);
+        for (int entry = 0; entry < Quotes.MAX_ENTRIES; entry++) {
+            long offset = TICK * (nearest + entry % levels);
+            quote.entries(2 * entry, entry < levels ? MID - offset : MID + offset)
+                    .entries(2 * entry + 1, lots(3));
         }
     }
 

@@ -144,7 +144,7 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
         } else if (random.nextInt(200) == 0) {
             append(RecordKind.LOGOUT, sessionId, message.buffer(), 0, 0);
         }
-        traders.get(trader).writeRequest(message, ++requestsMade[trader]);
+        traders.get(trader).writeRequest(message, ++requestsMade[trader], venueNanos);
         if (Envelope.lacksDeadline(message.buffer(), 0, message.length())) {
             Envelope.setDeadline(message.buffer(), 0, venueNanos + OrderEntry.ORDER_LIFETIME_NANOS);
         }

@@ -94,7 +94,7 @@ class WarmUpTest {
         for (int id = ScratchMarket.FIRST_TRADER; id < ScratchMarket.TRADERS; id++) {
             ScratchTrader trader = new ScratchTrader(id);
             for (int clientOrderId = 1; clientOrderId <= 100; clientOrderId++) {
-                trader.writeRequest(request, clientOrderId);
+                trader.writeRequest(request, clientOrderId, core.timeNanos());
                 if (Envelope.lacksDeadline(request.buffer(), 0, request.length())) {
                     Envelope.setDeadline(request.buffer(), 0, 3);
                 }
