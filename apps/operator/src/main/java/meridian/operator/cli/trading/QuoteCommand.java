@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "Quotes are post-only, and there can be 20. With none, it withdraws them all. It fails if any is refused, though the others stand.",
+            "A session with cancel-on-disconnect loses them when this command ends.",
             "",
             "  ./meridian quote BTC-USD --bid 0.5@59990 1@59980 --ask 0.5@60010 1@60020"
         })
