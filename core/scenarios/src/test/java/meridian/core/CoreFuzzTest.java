@@ -1,5 +1,6 @@
 package meridian.core;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
@@ -8,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SplittableRandom;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.EarlierCore;
@@ -27,9 +29,10 @@ class CoreFuzzTest {
     private static final int HEADER = MessageHeaderEncoder.ENCODED_LENGTH;
     private static final int OPENING_RECORDS = 2_000;
     private static final int CHOICE_BYTES = 4_000;
-    private static final Tape TAPE = Cores.generate(3, 2 * OPENING_RECORDS);
-    private static final Tape.Player AFTER_OPENING = TAPE.player();
-    private static final byte[] OPENING = opening();
+    private static final List<Opening> OPENINGS =
+            List.of(opening(3), opening(VERSION_FOUR + 1), opening(VERSION_FOUR + 3));
+
+    private record Opening(byte[] snapshot, Tape.Player rest) {}
 
     /** The bytes choose how to spoil the records that follow, since bytes from nowhere would seldom pass the first check. */
     // JAZZER_FUZZ=1 steers the inputs towards code that they have not reached; how much more that finds was not
@@ -47,7 +50,9 @@ class CoreFuzzTest {
         for (int index = 0; index < choices.length; index++) {
             choices[index] = pattern[index % pattern.length];
         }
-        run(choices);
+        for (Opening opening : OPENINGS) {
+            run(opening, choices);
+        }
     }
 
     @Test
@@ -56,25 +61,27 @@ class CoreFuzzTest {
         for (int round = 0; round < 200; round++) {
             byte[] choices = new byte[CHOICE_BYTES];
             random.nextBytes(choices);
-            run(choices);
+            for (Opening opening : OPENINGS) {
+                run(opening, choices);
+            }
         }
     }
 
-    private static void run(byte[] bytes) throws IOException {
+    private static void run(Opening opening, byte[] bytes) throws IOException {
         ByteBuffer choices = ByteBuffer.wrap(bytes);
         int[] outcomes = {0};
         Core core = Core.readSnapshot(
-                new ByteArrayInputStream(OPENING),
+                new ByteArrayInputStream(opening.snapshot),
                 (channel, key, number, message, offset, length) -> outcomes[0] += channel == Channel.RESPONSE
                                 && message.getLong(offset + HEADER + DoneDecoder.clientOrderIdEncodingOffset()) != 0
                         ? 1
                         : 0);
         ReadAhead readAhead = core.readingAhead(EarlierCore.checking(core, core));
-        Tape.Player player = AFTER_OPENING.copy();
+        Tape.Player player = opening.rest.copy();
         try {
             while (choices.remaining() >= 3 + Long.BYTES && player.hasMore()) {
                 player.play(1, (sequence, time, kind, writer, payload, offset, length) -> {
-                    UnsafeBuffer record = new UnsafeBuffer(new byte[512]);
+                    UnsafeBuffer record = new UnsafeBuffer(new byte[1_024]);
                     record.putBytes(0, payload, offset, length);
                     int how = choices.get() & 0xFF;
                     int where = (choices.get() & 0xFF) % (length + 1);
@@ -114,11 +121,12 @@ class CoreFuzzTest {
         }
     }
 
-    private static byte[] opening() {
+    private static Opening opening(long seed) {
+        Tape.Player player = Cores.generate(seed, 2 * OPENING_RECORDS).player();
         Core core = new Core(Cores.DEAF);
-        AFTER_OPENING.play(OPENING_RECORDS, core);
+        player.play(OPENING_RECORDS, core);
         try {
-            return Cores.snapshot(core);
+            return new Opening(Cores.snapshot(core), player);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,6 +1,7 @@
 package meridian.core;
 
 import static meridian.core.fixture.Exchange.*;
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,8 @@ import meridian.core.fixture.Tape;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamageTest {
     private final Exchange exchange = new Exchange(2);
@@ -45,9 +48,10 @@ class DamageTest {
     }
 
     /** Every output is in the chain, so a core whose chain still agrees has said nothing wrong. */
-    @Test
-    void damageAnywhereIsCaughtBeforeAWrongOutputAndIsNeverLaundered() throws IOException {
-        Tape tape = Cores.generate(9, 12_000);
+    @ParameterizedTest
+    @ValueSource(longs = {9, VERSION_FOUR + 1})
+    void damageAnywhereIsCaughtBeforeAWrongOutputAndIsNeverLaundered(long history) throws IOException {
+        Tape tape = Cores.generate(history, 12_000);
         Core healthy = new Core(Cores.DEAF);
         Tape.Player player = tape.player();
         player.play(10_000, healthy);

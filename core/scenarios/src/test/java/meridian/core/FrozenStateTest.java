@@ -1,5 +1,6 @@
 package meridian.core;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,7 +31,7 @@ class FrozenStateTest {
     private final Core core = new Core(Cores.DEAF);
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2, 3, 4, VERSION_FOUR, VERSION_FOUR + 1})
     void aCopyGivesTheSnapshotOfItsMomentHoweverTheCoreHasGoneOn(long seed) throws IOException {
         var player = Cores.generate(seed, RECORDS).player();
         for (int played = 0; played < RECORDS; played += STEP) {

@@ -1,5 +1,6 @@
 package meridian.core;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
@@ -7,6 +8,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import meridian.core.fixture.Cores;
@@ -21,8 +23,9 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 class SnapshotFuzzTest {
     private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
     private static final int CHOICE_BYTES = Character.BYTES + 1;
-    private static final Core ORIGINAL = new Core(Cores.DEAF);
-    private static final byte[] SNAPSHOT = snapshot();
+    private static final List<Original> ORIGINALS = List.of(original(3), original(VERSION_FOUR + 1));
+
+    private record Original(Core core, byte[] snapshot) {}
 
     // JAZZER_FUZZ=1 steers the inputs towards code that they have not reached; how much more that finds was not
     // measured. It is off because the search is random and its agent slows every other test. Turn it on, for this test
@@ -48,7 +51,11 @@ class SnapshotFuzzTest {
     }
 
     private static void run(byte[] bytes) {
-        ByteBuffer snapshot = ByteBuffer.wrap(SNAPSHOT.clone());
+        ORIGINALS.forEach(original -> run(original, bytes));
+    }
+
+    private static void run(Original original, byte[] bytes) {
+        ByteBuffer snapshot = ByteBuffer.wrap(original.snapshot.clone());
         int blockBytes = snapshot.getInt(0);
         for (ByteBuffer choices = ByteBuffer.wrap(bytes); choices.remaining() >= CHOICE_BYTES; ) {
             snapshot.put(BLOCK_HEADER_BYTES + choices.getChar() % blockBytes, choices.get());
@@ -62,13 +69,14 @@ class SnapshotFuzzTest {
         } catch (IOException | RuntimeException refused) {
             return;
         }
-        assertThat(Cores.dump(loaded)).isEqualTo(Cores.dump(ORIGINAL));
+        assertThat(Cores.dump(loaded)).isEqualTo(Cores.dump(original.core));
     }
 
-    private static byte[] snapshot() {
-        Cores.generate(3, 2_000).player().play(2_000, ORIGINAL);
+    private static Original original(long seed) {
+        Core core = new Core(Cores.DEAF);
+        Cores.generate(seed, 2_000).player().play(2_000, core);
         try {
-            return Cores.snapshot(ORIGINAL);
+            return new Original(core, Cores.snapshot(core));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

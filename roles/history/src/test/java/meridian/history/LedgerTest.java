@@ -1,5 +1,6 @@
 package meridian.history;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,7 +57,9 @@ class LedgerTest {
     @Test
     void everyKindOfMovementIsBookedToTheAtom() throws SQLException {
         Set<String> seen = new HashSet<>();
-        for (int seed = 1; seed <= 8; seed++) {
+        for (int seed :
+                new int[] {1, 2, 3, 4, 5, 6, 7, 8, VERSION_FOUR, VERSION_FOUR + 1, VERSION_FOUR + 2, VERSION_FOUR + 5
+                }) {
             GeneratedVenue venue = new GeneratedVenue(seed, RECORDS);
             Database database = database("seed-" + seed);
             Core core = write(venue, database, 0, RECORDS);

@@ -1,5 +1,6 @@
 package meridian.risk.liquidation;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -40,7 +41,7 @@ class MarginWatchTest implements Proposer {
     private long nowNanos;
 
     static IntStream seeds() {
-        return IntStream.rangeClosed(1, 24);
+        return IntStream.concat(IntStream.rangeClosed(1, 24), IntStream.range(VERSION_FOUR, VERSION_FOUR + 12));
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package meridian.harness.differential;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -37,7 +38,8 @@ class ReconciliationTest {
 
     @Test
     void everyAccountReconcilesToTheAtom() {
-        Set<String> seen = LongStream.rangeClosed(1, SEEDS)
+        Set<String> seen = LongStream.concat(
+                        LongStream.rangeClosed(1, SEEDS), LongStream.range(VERSION_FOUR, VERSION_FOUR + SEEDS / 2))
                 .parallel()
                 .mapToObj(seed -> new Audit(seed).run())
                 .flatMap(Set::stream)

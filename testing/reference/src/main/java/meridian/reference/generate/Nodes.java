@@ -41,7 +41,7 @@ final class Nodes {
         for (int place = 0; place < GenesisEncoder.witnessesLength(); place++) {
             genesis.witnesses(place, (short) (place == 0 ? 1 : dice.oneOf(0, 0, 1, 2, 3, 4, 5, -1, 1_023, 1_024)));
         }
-        service(genesis.clusterVersion(world.features.isEmpty() ? 0 : dice.oneOf(0, 3, 4, 4)));
+        service(genesis.clusterVersion(world.foundedOn));
     }
 
     /** A few of them begin nothing: they have no ID, the present one, or a node as their writer. */

@@ -2,6 +2,7 @@ package meridian.reference.generate;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -19,6 +20,9 @@ import org.agrona.DirectBuffer;
  * as the exchange gives the same answers: its output must be passed to {@link #onOutput} as each record is handled.
  */
 public final class SequenceGenerator implements OutputHandler {
+    /** Add this to a seed for a sequence with every {@link Feature}. */
+    public static final int VERSION_FOUR = 1_200_000;
+
     private static final int USUAL_SPOIL_ODDS = 120;
     private static final int MAX_MARKETS = 7;
     private static final int ACTIONS_PER_SHED_ORDER = 200;
@@ -37,15 +41,15 @@ public final class SequenceGenerator implements OutputHandler {
 
     private int actionsTaken;
 
-    /** A sequence that stays on cluster version 3. */
+    /** Seeds below {@link #VERSION_FOUR} stay on cluster version 3. */
     public SequenceGenerator(long seed, boolean hostile, RecordHandler handler) {
-        this(seed, hostile, Set.of(), handler);
+        this(seed, hostile, seed < VERSION_FOUR ? Set.of() : EnumSet.allOf(Feature.class), handler);
     }
 
     /** @param hostile whether to include extreme values, damaged bytes and writers that have no right to write */
     public SequenceGenerator(long seed, boolean hostile, Set<Feature> features, RecordHandler handler) {
         dice = new Dice(seed, hostile);
-        world = new World(dice.oneIn(4), features);
+        world = new World(dice.oneIn(4), features, seed % 3 == 0 ? 0 : 4);
         tape = new Tape(dice, world, handler);
         traders = new Traders(dice, world, tape);
         listings = new Listings(dice, world, tape);

@@ -43,6 +43,9 @@ final class World implements OutputHandler {
     final boolean pennies;
 
     final Set<Feature> features;
+    /** The cluster version in its Genesis. */
+    final int foundedOn;
+
     /** These three are the crowd, from which random requests are drawn. Scenarios also set up things outside it. */
     final List<Market> markets = new ArrayList<>();
 
@@ -170,7 +173,8 @@ final class World implements OutputHandler {
     /** An order that was accepted once, and may have ended since. */
     record Quote(long ref, Market market, long price, long quantity) {}
 
-    World(boolean pennies, Set<Feature> features) {
+    World(boolean pennies, Set<Feature> features, int foundedOn) {
+        this.foundedOn = features.isEmpty() ? 0 : foundedOn;
         this.features = features;
         this.pennies = pennies;
     }

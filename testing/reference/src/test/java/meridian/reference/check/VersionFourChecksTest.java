@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The checker on a run with stops, quotes, amendments and auctions, whose books cross. */
 class VersionFourChecksTest {
-    private final Run run = new Run(3, EnumSet.allOf(Feature.class)).upTo(40_000);
+    private final Run run = new Run(4, EnumSet.allOf(Feature.class)).upTo(40_000);
 
     @TempDir
     Path directory;

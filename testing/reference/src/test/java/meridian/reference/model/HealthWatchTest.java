@@ -1,5 +1,6 @@
 package meridian.reference.model;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ class HealthWatchTest {
     private int recoveries;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2, 3, 4, VERSION_FOUR + 1, VERSION_FOUR + 2})
     void findsEveryWaitExactly(long seed) {
         generator = new SequenceGenerator(seed, true, this::onRecord);
 

@@ -1,5 +1,6 @@
 package meridian.reference.model;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
@@ -21,9 +22,10 @@ class KeptFiguresTest {
 
     /** Asking brings the figures up to date, so they are asked for both often and seldom. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 13, 997})
-    void afterEverySoManyRecords(int step) {
-        generator = new SequenceGenerator(step, true, exchange);
+    @ValueSource(ints = {1, 13, 997, VERSION_FOUR + 2})
+    void afterEverySoManyRecords(int seed) {
+        int step = seed % VERSION_FOUR;
+        generator = new SequenceGenerator(seed, true, exchange);
         for (int records = step; records <= Math.min(300_000, 30_000 * step); records += step) {
             generator.generateUpTo(records);
 
