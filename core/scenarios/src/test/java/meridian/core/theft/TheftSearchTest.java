@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,16 +24,26 @@ class TheftSearchTest {
 
     @Test
     void aShortSearchReachesTheDangerousRulesAndFindsNothing() {
+        search(0, EnumSet.range(Event.SPOT_FILL, Event.WITHDRAWALS_STOPPED));
+    }
+
+    @Test
+    void soDoesOneWithTheRequestsOfVersionFour() {
+        search(Scenario.FIRST_EXTENDED_SEED, EnumSet.range(Event.SPOT_FILL, Event.UNHEALTHY_BY_AMENDMENT));
+    }
+
+    private static void search(long firstSeed, Set<Event> events) {
+        events.removeAll(RARE);
         Tally tally = new Tally();
 
-        List<Finding> findings = LongStream.range(0, SEEDS)
+        List<Finding> findings = LongStream.range(firstSeed, firstSeed + SEEDS)
                 .parallel()
                 .mapToObj(seed -> new Search(seed, Driver::direct, Verdict.Goal.ANY).run(STEPS, tally))
                 .flatMap(Optional::stream)
                 .toList();
 
         assertThat(findings).isEmpty();
-        for (Event event : EnumSet.complementOf(RARE)) {
+        for (Event event : events) {
             assertThat(tally.episodesWith(event)).as("episodes with %s", event).isGreaterThanOrEqualTo(ENOUGH_EPISODES);
         }
         assertThat(tally.peak(Measure.NEAR_BANKRUPTCY))

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class DifferentialTest {
     private static final long FIRST_SEED = Long.getLong("differential.firstSeed", 1);
     private static final long SEEDS = Long.getLong("differential.seeds", 100);
-    private static final String FEATURES = System.getProperty("differential.features", "");
+    private static final String FEATURES = System.getProperty("differential.features", ".*");
     private static final int RECORDS_PER_SEED = 100_000;
 
     private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
@@ -43,7 +43,9 @@ class DifferentialTest {
     void theyAlsoDoUnderVersionFour() {
         Set<Feature> features = EnumSet.allOf(Feature.class);
         boolean some = features.removeIf(feature -> !feature.name().matches(FEATURES.replace(',', '|')));
-        org.junit.jupiter.api.Assumptions.assumeFalse(features.isEmpty());
+        if (!some) {
+            features.removeAll(EnumSet.range(Feature.FIX, Feature.FEE_TIERS));
+        }
         duel(features);
 
         System.out.printf("%,d records%n", records.sum());
@@ -51,7 +53,10 @@ class DifferentialTest {
                 .filter(DifferentialTest::needsVersionFour)
                 .forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
         if (!some) {
-            assertThat(everyOutcome().filter(value -> needsVersionFour(value) && !reached.containsKey(value)))
+            assertThat(everyOutcome()
+                            .filter(value ->
+                                    !(value instanceof Case turn && turn.compareTo(Case.FIX_LOGON_REFUSED) >= 0)
+                                            && !reached.containsKey(value)))
                     .as("what the generator never reached")
                     .isEmpty();
         }
