@@ -4,20 +4,21 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.Tag;
 
 /**
- * Tells when an engine first sent a message, by this front end's clock. It uses only differences between the engine's own times, so that
- * clock may be wrong. The message that has come quickest counts as having taken no time.
+ * Tells when an engine first sent a message, by this front end's clock, however wrong the engine's is. No message comes before it was sent,
+ * and no answer is sent before its question. Those two bound the difference between the clocks, so no delay can pass for a clock that was set back.
  */
 final class EngineClock {
-    /** A socket that was read for so long, and gave nothing, was empty. */
-    private static final long EMPTY_NANOS = MILLISECONDS.toNanos(5);
+    /** A message that seems later than this has the engine's clock tested. */
+    private static final long DOUBT_MILLIS = 250;
 
-    /** Cycles come more often than this unless the process has been held up. */
-    private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
+    private static final long TEST_INTERVAL_NANOS = SECONDS.toNanos(5);
 
     /** Within the time for which the venue remembers the ClOrdID of an order that has ended. */
     private static final long REMEMBERED_MILLIS = MINUTES.toMillis(4);
@@ -25,33 +26,48 @@ final class EngineClock {
     private static final long LONG_AGO_MILLIS = DAYS.toMillis(1);
 
     private long localMinusEngineMillis;
-    private long cycleNanos;
-    private long quietSinceNanos;
-    private boolean isQuiet;
+
+    /** Of the last message. */
+    private long delayMillis;
+
+    private long testedNanos;
+    private int tests;
 
     EngineClock(long logonEpochMilli, long nowNanos) {
         localMinusEngineMillis = NANOSECONDS.toMillis(nowNanos) - logonEpochMilli;
-        cycleNanos = nowNanos;
+        testedNanos = nowNanos - TEST_INTERVAL_NANOS;
     }
 
-    void onCycle(boolean isReading, long nowNanos) {
-        if (!isQuiet || nowNanos - cycleNanos > STALL_NANOS) {
-            quietSinceNanos = nowNanos;
-        }
-        isQuiet = isReading;
-        cycleNanos = nowNanos;
-    }
-
-    long firstSentNanos(FixMessage message, long nowNanos) {
+    void onMessage(FixMessage message, long nowNanos) {
         long sentMilli = message.epochMilli(Tag.SENDING_TIME);
+        if (message.type() == Fix.HEARTBEAT
+                && message.has(Tag.TEST_REQ_ID)
+                && message.text(Tag.TEST_REQ_ID).equals(testId())) {
+            localMinusEngineMillis = Math.max(localMinusEngineMillis, NANOSECONDS.toMillis(testedNanos) - sentMilli);
+        }
         long apartMillis = NANOSECONDS.toMillis(nowNanos) - sentMilli;
-        // What finds the socket empty has not waited here. So a clock that drifts, or is set back, is soon followed.
-        boolean isFresh =
-                isQuiet && cycleNanos - quietSinceNanos >= EMPTY_NANOS && nowNanos - cycleNanos <= STALL_NANOS;
-        localMinusEngineMillis = isFresh ? apartMillis : Math.min(localMinusEngineMillis, apartMillis);
-        isQuiet = false;
-        long ageMillis = apartMillis - localMinusEngineMillis + millisSinceFirstCopy(message, sentMilli);
+        localMinusEngineMillis = Math.min(localMinusEngineMillis, apartMillis);
+        delayMillis = apartMillis - localMinusEngineMillis;
+    }
+
+    /** The TestRequest that is due, or null. */
+    SessionMessage test(long nowNanos) {
+        if (delayMillis <= DOUBT_MILLIS || nowNanos - testedNanos < TEST_INTERVAL_NANOS) {
+            return null;
+        }
+        testedNanos = nowNanos;
+        tests++;
+        return SessionMessage.testRequest(testId());
+    }
+
+    /** For the last message. */
+    long firstSentNanos(FixMessage message, long nowNanos) {
+        long ageMillis = delayMillis + millisSinceFirstCopy(message, message.epochMilli(Tag.SENDING_TIME));
         return nowNanos - MILLISECONDS.toNanos(Math.min(ageMillis, LONG_AGO_MILLIS));
+    }
+
+    private String testId() {
+        return "CLOCK-" + tests;
     }
 
     /** To send an order again under a new number is a new decision, unless the venue might no longer know the first. */

@@ -23,6 +23,9 @@ interface FixSession {
     /** A new message has come that is no rejection. It is told before anything else about that message. */
     default void onHeard() {}
 
+    /** For each message whose header is sound, before it is acted on. */
+    default void beforeMessage(FixMessage message) {}
+
     /** The session layer has finished with a message, whatever became of it. */
     default void afterMessage() {}
 

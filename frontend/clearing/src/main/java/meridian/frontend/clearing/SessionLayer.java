@@ -69,6 +69,7 @@ final class SessionLayer {
             inbound.skipTo(next);
         }
         if (isNew || wasMissed) {
+            session.beforeMessage(message);
             act(message, number, wasMissed);
         }
     }

@@ -59,6 +59,11 @@ final class TradingSession extends SequencedSession {
         return null;
     }
 
+    @Override
+    public void beforeMessage(FixMessage message) {
+        engineClock.onMessage(message, clearing.clock().nanoTime());
+    }
+
     /** Any message may have filled a gap. */
     @Override
     public void afterMessage() {
@@ -92,7 +97,10 @@ final class TradingSession extends SequencedSession {
     @Override
     public int serve(long nowNanos) {
         backloggedNanos = isBacklogged() ? nowNanos : backloggedNanos;
-        engineClock.onCycle(!isBacklogged(), nowNanos);
+        SessionMessage test = waiting.isEmpty() ? engineClock.test(nowNanos) : null;
+        if (test != null) {
+            send(test);
+        }
         if (isLoggedOn()) {
             watchNumbers(nowNanos);
         }

@@ -218,6 +218,19 @@ class FixOrdersTest {
     }
 
     @Test
+    void anOrderThatWasHeldUpOnItsWayIsRejectedAndAClockThatIsSetBackIsFollowed() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            Thread.sleep(300);
+            alice.send("35=D|34=2|11=a|52=" + time(-3) + BUY);
+            assertThat(nextReport(alice)).containsAllEntriesOf(TradersEngine.parse("11=a|150=8|103=8"));
+
+            alice.send("35=0|34=3|112=" + alice.testRequests.poll(60, SECONDS) + "|52=" + time(-3));
+            alice.send("35=D|34=4|11=b|52=" + time(-3) + BUY);
+            alice.expect("11=b|150=0");
+        }
+    }
+
+    @Test
     void numbersGoOnAtAnotherFrontEndUntilTheyAreReset() throws Exception {
         int id = newTrader();
         try (ScriptedTrader first = new ScriptedTrader(frontEnds.get(0), id, "34=1")) {

@@ -12,8 +12,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /** A trader's FIX engine. Messages are written as fields with bars between them. */
 abstract class TradersEngine implements AutoCloseable {
-    /** All but Logons, gap fills and heartbeats that answer nothing. */
+    /** All but TestRequests, Logons, gap fills and heartbeats that answer nothing. */
     final BlockingQueue<Map<Integer, String>> heard = new LinkedBlockingQueue<>();
+
+    final BlockingQueue<String> testRequests = new LinkedBlockingQueue<>();
 
     abstract void send(String fields);
 
@@ -46,7 +48,9 @@ abstract class TradersEngine implements AutoCloseable {
 
     final void hear(String message) {
         Map<Integer, String> fields = parse(message);
-        if (!"A401".contains(fields.get(35)) || (fields.get(35).equals("0") && fields.containsKey(112))) {
+        if (fields.get(35).equals("1")) {
+            testRequests.add(fields.get(112));
+        } else if (!"A40".contains(fields.get(35)) || (fields.get(35).equals("0") && fields.containsKey(112))) {
             heard.add(fields);
         }
     }
