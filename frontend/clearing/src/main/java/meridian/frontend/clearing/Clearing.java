@@ -222,7 +222,7 @@ public final class Clearing extends FrontEnd {
 
     /** A trader's requests go to the front ends for orders, as any client's do. */
     Session openOrderSession(LoginClaim claim, SessionListener listener) {
-        List<InetSocketAddress> desks = node.cluster().serviceAddresses(NodeRole.ORDERS);
+        List<InetSocketAddress> desks = node.site().serviceAddresses(NodeRole.ORDERS);
         return new Session(network, clock(), new SessionConfig(desks, claim.sessionId(), claim.password()), listener);
     }
 

@@ -56,6 +56,7 @@ import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
+import meridian.protocol.version.KnownVersions;
 import meridian.replica.RoleFactory;
 import meridian.replica.output.AccessWarnings;
 import org.agrona.DirectBuffer;
@@ -107,6 +108,7 @@ final class ScriptedVenue implements Clock, Network {
                 RecordKind.SERVICE,
                 1,
                 blank(new GenesisEncoder())
+                        .clusterVersion(KnownVersions.ALL.newest())
                         .rules((short) 1)
                         .witnesses(0, (short) 1)
                         .putCredential(credential, 0, credential.length));

@@ -23,7 +23,7 @@ final class Stubs {
             case "clock" -> clock;
             case "admin" -> admin;
             case "incarnation" -> incarnation;
-            case "tickets" -> InvocationHandler.invokeDefault(proxy, method, arguments);
+            case "tickets", "site" -> InvocationHandler.invokeDefault(proxy, method, arguments);
             default -> throw new UnsupportedOperationException(method.getName());
         });
     }
