@@ -49,6 +49,7 @@ public final class OrderFlow {
     private final int bookLevels;
     private final int makers;
     private final double tagShare;
+    private final boolean changesTick;
     private final double icebergShare;
     private final double tradedAwayShare;
     private long wantedOrders;
@@ -68,6 +69,7 @@ public final class OrderFlow {
         bookLevels = workload.bookLevels();
         makers = workload.makers();
         tagShare = workload.tagShare();
+        changesTick = workload.phases().stream().anyMatch(phase -> phase.tick() != 0);
         beliefs = new Beliefs(workload, sweepSize);
         crowding = new Crowding(workload, share);
         owners = new BookOwners(workload, share);
@@ -195,7 +197,7 @@ public final class OrderFlow {
         long price = market.mid(instrumentId, priceFactor);
         NewOrderEncoder order = request.order(clientOrderId, instrumentId, Side.Buy, price, 1);
         switch ((int) (invalidSent++ % 5)) {
-            case 0 -> order.price(price + 1);
+            case 0 -> order.price(changesTick ? -price : price + 1);
             case 1 -> order.quantity(Market.LOT + 1);
             case 2 -> order.instrumentId((short) 0);
             case 3 -> order.side(Side.NULL_VAL);
