@@ -26,6 +26,9 @@ The draft let an order keep both of its old rates, so that a rebate could exceed
 New margin rates count as a move of the marks that no estimate outlasts. At first that also made every account due for the cover, and the next withdrawal took 105 ms among 500,000 positions.
 Rates change nobody's equity, so the cover now leaves that move out.
 
+The draft let maintenance rise as far as the old initial rate. But orders lapse at half of that rate, so a rise from 1% to 10% revived orders whose loss the account had never covered, and a colluder could bankrupt it at still marks.
+`AmendedMarginTheftTest` shows that. One step may now at most double the rate.
+
 ## Figures
 
 `AmendmentTimes`, in core/scenarios, gives the thread's processor time on a book with 1,000,000 orders and 500,000 positions. The machine was shared.

@@ -78,7 +78,7 @@ public record RejectionText(
             case DuplicateTag -> say.apply("order %s of session %s has it", Long::toString);
             case StaleAmendment -> say.apply("it was to follow amendment %s, but there have been %s", Long::toString);
             case MarginStepTooLarge ->
-                say.apply("maintenance margin would be %s bps where initial margin is now %s bps", Long::toString);
+                say.apply("maintenance margin would be %s bps, and one step can take it to %s", Long::toString);
             default -> say.apply("the value is %s, and the limit %s", Long::toString);
         };
     }

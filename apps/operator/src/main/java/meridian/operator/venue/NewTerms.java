@@ -64,7 +64,7 @@ public final class NewTerms {
     @Option(
             names = "--maintenance-margin-bps",
             paramLabel = "N",
-            description = "Perpetuals. At most the present initial margin.")
+            description = "Perpetuals. At most twice what it is, and at most the present initial margin.")
     private Short maintenanceMarginBps;
 
     @Option(

@@ -71,6 +71,10 @@ public final class Amendments {
     }
 
     private RejectReason checkMarginStep(Instrument book, ListInstrumentDecoder listing) {
+        int highest = MarginStep.highestMaintenanceBps(book.maintenanceMarginBps());
+        if (listing.maintenanceMarginBps() > highest) {
+            return breach.of(RejectReason.MarginStepTooLarge, highest, listing.maintenanceMarginBps());
+        }
         MarginStep step = MarginStep.firstTooLarge(
                 book.initialMarginBps(),
                 book.tierQuantity(),

@@ -208,8 +208,11 @@ public abstract class ExchangeView {
     /** Is null unless the account has an exposure on that perpetual. The terms must be ones that it could be listed with. */
     public final AmendedMarginView amendedMargin(
             int accountId, int instrumentId, int maintenanceBps, long tierQuantity) {
+        if (!hasAccount(accountId)) {
+            return null;
+        }
         state.visits++;
-        if (!hasAccount(accountId) || !findPosition(accountId, instrumentId)) {
+        if (!findPosition(accountId, instrumentId)) {
             return null;
         }
         Instrument perpetual = state.instruments.listed(instrumentId);

@@ -84,6 +84,7 @@ final class Amendments {
     }
 
     private static void checkMarginStep(Instrument old, Terms terms) {
+        requireAtMost(terms.maintenanceMarginBps(), 2 * old.maintenanceMarginBps, RejectReason.MarginStepTooLarge);
         long tiers = Math.min(Instrument.HIGHEST_TIER, (old.maxQuantity - 1) / terms.tierQuantity());
         for (long tier = 0; tier <= tiers; tier++) {
             requireAtMost(

@@ -87,14 +87,20 @@ public final class AmendInstrumentCommand extends OperatorCommand {
         if (book.status() == InstrumentStatus.Delisted) {
             throw new OperatorException(book.symbol() + " has been delisted");
         }
-        MarginStep step = book.kind() == InstrumentKind.Spot
-                ? null
-                : MarginStep.firstTooLarge(
-                        book.initialMarginBps(),
-                        book.tierQuantity(),
-                        book.maxQuantity(),
-                        terms.maintenanceMarginBps(),
-                        terms.tierQuantity());
+        if (book.kind() == InstrumentKind.Spot) {
+            return;
+        }
+        int highest = MarginStep.highestMaintenanceBps(book.maintenanceMarginBps());
+        if (terms.maintenanceMarginBps() > highest) {
+            throw new OperatorException(
+                    "--maintenance-margin-bps can at most double in one step, to " + highest + " [MarginStepTooLarge]");
+        }
+        MarginStep step = MarginStep.firstTooLarge(
+                book.initialMarginBps(),
+                book.tierQuantity(),
+                book.maxQuantity(),
+                terms.maintenanceMarginBps(),
+                terms.tierQuantity());
         if (step != null) {
             throw new OperatorException(
                     "a position of %s would need %d bps of maintenance margin, and could be opened with %d. Raise --initial-margin-bps first, and give traders time [MarginStepTooLarge]"

@@ -4,9 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import meridian.client.query.AccountStatement;
+import meridian.client.query.QueryException;
 import meridian.client.query.SessionTerms;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
+import meridian.operator.venue.Venue;
+import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,6 +24,19 @@ public final class AmendMemberCommands {
             "amendments need cluster version 4 to be final; see 'meridian cluster-version'");
 
     private AmendMemberCommands() {}
+
+    /** As they are after all that has been confirmed to anybody. */
+    static Optional<SessionTerms> termsOf(Venue venue, int sessionId) {
+        long now = venue.presentSequence();
+        try {
+            return Optional.of(venue.query(client -> client.atLeast(now).sessionTerms(sessionId)));
+        } catch (QueryException e) {
+            if (e.refusal().equals(Optional.of(RefusalReason.InvalidField))) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
 
     private static Map<RejectReason, String> explaining(String ranges) {
         Map<RejectReason, String> explanations = new EnumMap<>(NEEDS_VERSION);
@@ -70,8 +88,8 @@ public final class AmendMemberCommands {
 
         @Override
         public Integer call() {
-            long now = venue().presentSequence();
-            SessionTerms session = venue().query(client -> client.atLeast(now).sessionTerms(amendedSessionId));
+            SessionTerms session = termsOf(venue(), amendedSessionId)
+                    .orElseThrow(() -> new OperatorException("there is no session " + amendedSessionId));
             boolean cancels = requireNonNullElse(cancelOnDisconnect, session.cancelOnDisconnect());
             int rate = requireNonNullElse(ordersPerSecond, session.ordersPerSecond());
             int atOnce = requireNonNullElse(burst, session.burst());

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
 import meridian.client.query.QueryException;
@@ -15,7 +14,6 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.venue.MasterKeyFile;
-import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -174,16 +172,12 @@ public final class ApiKeyCommand {
 
         /** A slip of the hand must not disable somebody else's session. */
         private boolean exists(ApiKey key) {
-            long now = venue().presentSequence();
             try {
                 return key.nonce() != 0
-                        && venue().query(client -> client.atLeast(now).sessionTerms(key.sessionId()))
-                                .key()
-                                .equals(key);
+                        && AmendMemberCommands.termsOf(venue(), key.sessionId())
+                                .filter(session -> session.key().equals(key))
+                                .isPresent();
             } catch (QueryException e) {
-                if (e.refusal().equals(Optional.of(RefusalReason.InvalidField))) {
-                    return false;
-                }
                 throw new OperatorException(
                         "the key cannot be looked up (" + e.getMessage()
                                 + "). To revoke it all the same, run 'meridian disable-session " + key.sessionId()
