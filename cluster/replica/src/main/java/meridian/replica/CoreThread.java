@@ -87,9 +87,10 @@ final class CoreThread implements Duty {
     private int follow(long nowNanos) {
         boolean decided = follower.decide(nowNanos);
         untold += decided ? 1 : 0;
-        boolean moreFollow =
-                decided && !follower.isStopped() && head - follower.core().sequence() > LONG_BACKLOG;
-        if (untold >= (moreFollow ? BATCHES_PER_WAKING : 1)) {
+        boolean canWait = decided
+                && !follower.isStopped()
+                && (!onOrderPath || head - follower.core().sequence() > LONG_BACKLOG);
+        if (untold >= (canWait ? BATCHES_PER_WAKING : 1)) {
             untold = 0;
             replicaThread.wakeUp();
         }

@@ -73,7 +73,17 @@ public final class MarginReader {
         return nextChange == touched.count() && nextPlace == FINISHED;
     }
 
+    /** Its rows are trusted, like those that are read between records: the core judges whatever is proposed from them. */
     public List<PerpetualView> perpetuals(Wanted wanted) {
+        state.store.trust();
+        try {
+            return readPerpetuals(wanted);
+        } finally {
+            state.store.stopTrusting();
+        }
+    }
+
+    private List<PerpetualView> readPerpetuals(Wanted wanted) {
         List<PerpetualView> perpetuals = new ArrayList<>(state.instruments.highestRow());
         long nowNanos = state.venue.checked().lastTimeNanos();
         for (int id = 1; id <= state.instruments.highestRow(); id++) {
