@@ -23,13 +23,16 @@ class FollowingTest {
         final List<AccountFollower.Sent> heard = new ArrayList<>();
         final AccountFollower client;
         String failure;
+        boolean stalled;
 
         Reader(int sessionId, String password) {
             ClientNetwork network = venue.newNetwork("10.0.2." + sessionId);
             client = new AccountFollower(network, venue, venue.addresses(), sessionId, password, this);
             venue.stepAlso(nowNanos -> {
-                network.poll(0);
-                client.doWork(nowNanos);
+                if (!stalled) {
+                    network.poll(0);
+                    client.doWork(nowNanos);
+                }
             });
             venue.runMillis(30);
         }
@@ -99,6 +102,25 @@ class FollowingTest {
 
         assertThat(reader.heard).isEmpty();
         assertThat(reader.failure).contains("disabled");
+    }
+
+    @Test
+    void aFollowerThatHasMissedTooMuchFailsAndSkipsNothing() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        Reader reader = new Reader(BOB, SteppedVenue.PASSWORD);
+        reader.client.moveOn("it is about to stall");
+        reader.stalled = true;
+        for (int round = 0; round < 400; round++) {
+            for (int count = 0; count < 100; count++) {
+                alice.send(Messages.immediateOrder(0));
+            }
+            venue.runMillis(5);
+        }
+        reader.stalled = false;
+        venue.runMillis(3_000);
+
+        assertThat(reader.heard).isEmpty();
+        assertThat(reader.failure).contains("too old");
     }
 
     @Test

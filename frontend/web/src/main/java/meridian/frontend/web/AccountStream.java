@@ -107,7 +107,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         throughSequence = sequence;
         unpublished.addAll(responses);
         if (orders == null && !isAsking) {
-            ask(venue -> new OpenOrders(venue.openOrders(0, 0), markets), listed -> {
+            ask(venue -> new OpenOrders(venue.openOrders(0, 0), venue.account(0).sequence(), markets), listed -> {
                 orders = listed;
                 publish();
                 listeners.forEach(Listener::onFollowing);
@@ -168,6 +168,9 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             AccountFollower.Sent sent = unpublished.remove();
             key.onTold(sent.response().header());
             OrderState order = orders.apply(sent);
+            if (sent.response().sequence() <= orders.listedThrough()) {
+                continue; // It came before any subscription, and its order may not be known.
+            }
             if (order != null && ordersAreWanted) {
                 changed.add(AccountDocuments.order(
                         order, markets.withId(order.terms().instrumentId())));

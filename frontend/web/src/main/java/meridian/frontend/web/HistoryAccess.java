@@ -1,6 +1,7 @@
 package meridian.frontend.web;
 
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +100,9 @@ final class HistoryAccess {
             sql = null;
             isFailing.set(false);
             return sound.map(progress -> answer).orElseThrow(HistoryAccess::outOfDate);
+        } catch (SQLTimeoutException e) {
+            throw Refusal.unavailable(
+                    "the search of the history has taken too long; narrow it with startTime and endTime");
         } catch (SQLException e) {
             if (!isFailing.getAndSet(true)) {
                 LOG.warn("{} fails: {}", settings.history(), e.getMessage());

@@ -21,17 +21,24 @@ final class OpenOrders {
     /** @param sequence that of the last record that a report has reflected */
     private record Open(OrderState state, long sequence) {}
 
+    private final long listedThrough;
     private final Map<OrderState.Id, Open> orders = new HashMap<>();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
-    /** The responses must begin no later than the first of the reports. */
-    OpenOrders(List<OwnOrder> reports, Markets markets) {
+    /** The responses must begin no later than the first of the reports, and the record be no earlier than the last. */
+    OpenOrders(List<OwnOrder> reports, long listedThrough, Markets markets) {
+        this.listedThrough = listedThrough;
         for (OwnOrder report : reports) {
             if (!Quotes.isQuote(report.orderRef())) { // A quote changes without a response.
                 OrderState order = AccountDocuments.state(report, markets.withId(report.instrumentId()), 0);
                 orders.put(order.id(), new Open(order, report.sequence()));
             }
         }
+    }
+
+    /** After this record it knows every order. */
+    long listedThrough() {
+        return listedThrough;
     }
 
     /** Returns the order that it has changed, or null. */

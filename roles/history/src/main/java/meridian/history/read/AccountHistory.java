@@ -2,6 +2,7 @@ package meridian.history.read;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,9 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import meridian.history.sql.Sql;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
@@ -23,6 +23,14 @@ import meridian.protocol.sbe.TriggerSource;
 
 /** One account's orders, fills and ledger, a page at a time and in the venue's integers. Every statement names the account. */
 public record AccountHistory(Sql sql, int accountId) {
+    private static final int LARGEST_SLICE = 8_192;
+    private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    @FunctionalInterface
+    private interface Period<T> {
+        List<T> newestFirst(long fromNanos, long throughNanos) throws SQLException;
+    }
+
     public record Books(Set<Integer> instrumentIds) {
         /** No instrument has the ID 0, which keeps the list from being empty. */
         private String condition() {
@@ -57,34 +65,34 @@ public record AccountHistory(Sql sql, int accountId) {
 
     /** By the time at which they ended. An order whose acceptance the history lacks is left out. */
     public List<OrderState> endedOrders(Books books, Endings wanted, Page page) throws SQLException {
-        String newest = """
+        String ended = """
                 select * from (
-                    select e.time_nanos, e.session_id, e.order_ref from %s e
-                    where e.%s and ? and e.account_id = ? and e.time_nanos between ? and ? and (
-                        select count(*) from order_events a
-                        where a.account_id = e.account_id and a.session_id = e.session_id and a.order_ref = e.order_ref
-                            and a.event = 'Accepted' and a.%s and case when a.trigger_kind is null then ? else ? end) > 0
-                    order by 1 desc, 2 desc, 3 desc limit ?) as %1$s_ended""";
-        Function<Boolean, Stream<Object>> values = isWanted -> Stream.of(
-                isWanted,
-                accountId,
-                page.fromNanos(),
-                page.throughNanos(),
-                wanted.plain(),
-                wanted.stops(),
-                page.skipped() + page.limit());
-        List<OrderState.Id> ids = sql.list(
-                newest.formatted("fills", "open_quantity = 0", books.condition())
-                        + " union all "
-                        + newest.formatted("order_events", "event = 'Cancelled'", books.condition())
-                        + " order by 1 desc, 2 desc, 3 desc limit ? offset ?",
-                AccountHistory::orderId,
-                Stream.of(
-                                values.apply(wanted.filled()),
-                                values.apply(wanted.cancelled()),
-                                Stream.<Object>of(page.limit(), page.skipped()))
-                        .flatMap(Function.identity())
-                        .toArray());
+                    select time_nanos, session_id, order_ref from fills
+                    where ? and account_id = ? and time_nanos between ? and ? and open_quantity = 0 and %1$s
+                    union all
+                    select time_nanos, session_id, order_ref from order_events
+                    where ? and account_id = ? and time_nanos between ? and ? and event = 'Cancelled') as e
+                where (
+                    select count(*) from order_events a
+                    where a.account_id = ? and a.session_id = e.session_id and a.order_ref = e.order_ref
+                        and a.event = 'Accepted' and a.%1$s and case when a.trigger_kind is null then ? else ? end) > 0
+                order by 1 desc, 2 desc, 3 desc""".formatted(books.condition());
+        List<OrderState.Id> ids = inSlices(
+                page,
+                (from, through) -> sql.list(
+                        ended,
+                        AccountHistory::orderId,
+                        wanted.filled(),
+                        accountId,
+                        from,
+                        through,
+                        wanted.cancelled(),
+                        accountId,
+                        from,
+                        through,
+                        accountId,
+                        wanted.plain(),
+                        wanted.stops()));
         List<OrderState> orders = new ArrayList<>();
         for (OrderState.Id id : ids) {
             orders.add(order(id).orElseThrow());
@@ -179,26 +187,26 @@ public record AccountHistory(Sql sql, int accountId) {
 
     /** @param assetId 0 for all */
     public List<Entry> ledger(int assetId, long throughSequence, Page page) throws SQLException {
-        return sql.list(
-                """
+        return inSlices(
+                page,
+                (from, through) -> sql.list(
+                        """
                 select * from ledger
                 where account_id = ? and time_nanos between ? and ? and sequence <= ? and ? in (0, asset_id)
-                order by time_nanos desc, sequence desc, execution_id desc nulls first, kind, asset_id desc, amount limit ? offset ?""",
-                row -> new Entry(
-                        row.getLong("sequence"),
-                        row.getLong("time_nanos"),
-                        row.getString("kind"),
-                        row.getInt("asset_id"),
-                        row.getLong("amount"),
-                        row.getInt("instrument_id"),
-                        row.getLong("execution_id")),
-                accountId,
-                page.fromNanos(),
-                page.throughNanos(),
-                throughSequence,
-                assetId,
-                page.limit(),
-                page.skipped());
+                order by time_nanos desc, sequence desc, execution_id desc nulls first, kind, asset_id desc, amount""",
+                        row -> new Entry(
+                                row.getLong("sequence"),
+                                row.getLong("time_nanos"),
+                                row.getString("kind"),
+                                row.getInt("asset_id"),
+                                row.getLong("amount"),
+                                row.getInt("instrument_id"),
+                                row.getLong("execution_id")),
+                        accountId,
+                        from,
+                        through,
+                        throughSequence,
+                        assetId));
     }
 
     /** By asset, how much the balances have changed between a time and a record. */
@@ -211,6 +219,47 @@ public record AccountHistory(Sql sql, int accountId) {
                 afterNanos,
                 throughSequence);
         return changes;
+    }
+
+    /** A database would sort all of an account's rows to find the newest of several tables. So it is given short periods, until the page is full. */
+    private <T> List<T> inSlices(Page page, Period<T> period) throws SQLException {
+        List<T> rows = new ArrayList<>();
+        long startNanos = System.nanoTime();
+        long through = page.throughNanos();
+        for (int size = page.limit();
+                rows.size() < page.skipped() + page.limit() && through >= page.fromNanos();
+                size = Math.min(2 * size, LARGEST_SLICE)) {
+            if (System.nanoTime() - startNanos > LONGEST_SEARCH_NANOS) {
+                throw new SQLTimeoutException("the search has taken too long");
+            }
+            long from = Math.max(
+                    page.fromNanos(),
+                    Math.max(
+                            timeOfRow("fills where", through, size),
+                            timeOfRow("order_events where event = 'Cancelled' and", through, size)));
+            rows.addAll(period.newestFirst(from, through));
+            if (rows.size() < page.skipped()) {
+                break; // All that earlier pages have had of that time are in the first slice, so this is no true
+                // cursor.
+            }
+            through = from - 1;
+        }
+        return rows.stream().skip(page.skipped()).limit(page.limit()).toList();
+    }
+
+    /** That of the account's row which has so many between it and the given time, or 0. */
+    private long timeOfRow(String rowsWhere, long throughNanos, int newerRows) throws SQLException {
+        return sql
+                .list(
+                        "select time_nanos from " + rowsWhere
+                                + " account_id = ? and time_nanos <= ? order by time_nanos desc limit 1 offset ?",
+                        row -> row.getLong(1),
+                        accountId,
+                        throughNanos,
+                        newerRows)
+                .stream()
+                .findFirst()
+                .orElse(0L);
     }
 
     /** Fills have no index by order, which would slow the writer. So the account's are searched from the order's start to its end. */

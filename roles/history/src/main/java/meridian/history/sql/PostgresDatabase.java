@@ -47,7 +47,10 @@ final class PostgresDatabase implements Database {
     public Sql connectToServe() throws SQLException {
         PGSimpleDataSource source = source();
         source.setSocketTimeout(2 * SERVING_SECONDS);
-        source.setOptions("-c statement_timeout=" + SERVING_SECONDS + "s");
+        // The planner misjudges large accounts, and would read all their rows, or everybody's, for one page.
+        // one page.
+        source.setOptions("-c enable_seqscan=off -c enable_bitmapscan=off -c jit=off -c statement_timeout="
+                + SERVING_SECONDS + "s");
         return reading(source);
     }
 
