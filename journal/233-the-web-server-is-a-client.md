@@ -15,7 +15,7 @@ Trades, candles and funding come from the history's database through a user that
 
 ## What went wrong
 
-- **One thread was too few.** With 3,000 subscribers to two busy topics, a trade took 117 ms at the median to arrive, and a request for a book 48 ms, against 17 and 2 ms with 100. That was on 8 shared processors with the clients beside it (`testing/ccxt/audience.js`). Connections are now dealt to four threads.
+- **One thread was too few.** With 3,000 subscribers to two busy topics, a trade took 117 ms at the median to arrive, and a request for a book 48 ms, against 17 and 2 ms with 100. That was on 8 shared processors with the clients beside it (`testing/ccxt/audience.js` of release 0.3.0). Connections are now dealt to four threads.
 - **An address was charged for the time that its requests took.** On a busy machine a cold server's first answers were so slow that ccxt's `loadMarkets` used up the whole allowance, and `WebTest` failed. A client must not pay for the server's stalls, so it is now charged for the bytes.
 - **ccxt shows a `settleCoin` of `USD` as USDC**, which would name a perpetual `BTC/USD:USDC`. It capitalises coins only after that test, so the server writes `usd`.
 - **ccxt splits a topic at full stops**, which a symbol may contain. They become underscores, which it may not.

@@ -57,6 +57,7 @@ final class FollowedAccounts {
         }
     }
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Found(SessionView session, int[] sessionIds, long responses, long timeNanos, long timelineId) {}
 
     private final ReplicaContext replica;

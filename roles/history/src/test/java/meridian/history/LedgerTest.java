@@ -40,6 +40,7 @@ import meridian.protocol.Quotes;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.reference.generate.Feature;
 import meridian.stream.block.Timelines;
+import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -316,6 +317,36 @@ class LedgerTest {
                         select(database, "select execution_id from fills where account_id = " + accountId));
         assertThat(core.account(accountId).balances())
                 .allSatisfy(held -> assertThat(balances).containsEntry(held.assetId(), held.balance()));
+    }
+
+    @Test
+    void aDatabaseOfTheFirstSchemaKeepsItsOrdersAndCanStillBeRewound() throws SQLException {
+        Path file = directory.resolve("first.db");
+        Flyway.configure()
+                .dataSource("jdbc:sqlite:" + file, "", "")
+                .locations("meridian/history/migrations/common")
+                .target("1")
+                .load()
+                .migrate();
+        Database database = Database.of(new DatabaseFile.Embedded(file));
+        try (Sql sql = database.connectToMaintain()) {
+            sql.update(
+                    "insert into order_events values (5, 50, 11, 12, 3, 100, 7, 1, 'Accepted', 'Buy', 'Limit', 'PostOnly', null)");
+            sql.update(
+                    "create table abandoned_order_events as select cast(1 as bigint) as abandoned_timeline_id, * from order_events");
+            sql.commit();
+        }
+
+        database.migrate();
+
+        try (Sql sql = database.connectToMaintain()) {
+            OrderState order =
+                    new AccountHistory(sql, 11).order(new OrderState.Id(12, 3)).orElseThrow();
+            assertThat(List.of(order.quantity(), order.price())).containsExactly(100L, 7L);
+            assertThat(order.terms().isReduceOnly()).isNull();
+            assertThat(sql.update("insert into abandoned_order_events select 2, * from order_events"))
+                    .isOne();
+        }
     }
 
     private interface Paged<T> {

@@ -102,7 +102,8 @@ final class OrderRequests {
             request.instrumentId((short) market.id())
                     .side(side)
                     .orderType(isMarket ? OrderType.Market : OrderType.Limit)
-                    .timeInForce(isMarket && life == TimeInForce.GoodTillCancel ? TimeInForce.ImmediateOrCancel : life)
+                    .timeInForce(
+                            (isMarket && life == TimeInForce.GoodTillCancel) ? TimeInForce.ImmediateOrCancel : life)
                     .selfTradeRule(order.choice("smpType", SELF_TRADE_RULES, SelfTradeRule.CancelResting))
                     .reduceOnly(reduces ? Flag.Yes : Flag.No)
                     .price(isMarket ? 0 : order.units("price", market.listing().priceDecimals()))
@@ -111,7 +112,7 @@ final class OrderRequests {
                     .tag(tag);
             if (triggerPrice != 0) {
                 // A wrong guess does no harm, since the venue rejects a stop that would trigger at once.
-                boolean rises = market.isSpot() && !order.has("triggerDirection")
+                boolean rises = (market.isSpot() && !order.has("triggerDirection"))
                         ? triggerPrice > lastPrice.getAsLong()
                         : order.choice("triggerDirection", IS_RISING);
                 request.triggerKind(rises == (side == Side.Buy) ? TriggerKind.Stop : TriggerKind.TakeProfit)

@@ -19,9 +19,15 @@ import org.HdrHistogram.Recorder;
 
 /** Many WebSockets on one thread. All read all that they are sent, but only some look at it, or the clients would be what is measured. */
 final class Audience implements Runnable {
-    private static final String UPGRADE =
-            "GET %s HTTP/1.1\r\nHost: venue\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                    + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+    private static final String UPGRADE = """
+            GET %s HTTP/1.1\r
+            Host: venue\r
+            Upgrade: websocket\r
+            Connection: Upgrade\r
+            Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+            Sec-WebSocket-Version: 13\r
+            \r
+            """;
     private static final String TRADE_TIME = "\"T\":";
     private static final int TIME_DIGITS = 13;
     private static final int FINAL_FRAME = 0x80;
@@ -131,7 +137,8 @@ final class Audience implements Runnable {
         if (frames.remaining() < header + length) {
             return false;
         }
-        listener.message.append(new String(frames.array(), start + header, length, StandardCharsets.ISO_8859_1));
+        listener.message.append(
+                new String(frames.array(), frames.arrayOffset() + start + header, length, StandardCharsets.ISO_8859_1));
         frames.position(start + header + length);
         if ((frames.get(start) & FINAL_FRAME) != 0) {
             onMessage(listener, listener.message.toString());
