@@ -1,13 +1,14 @@
-"""A server of the web API fails. These acts need annex=1 and web=1."""
+"""The processes fail that translate the web API and FIX into the binary protocol. These acts need annex=1 and web=1."""
 # mypy: allow-untyped-decorators
 
 import signal
 from typing import Any
 
 from acts import act
+from network import CLIENTS
 
 
-@act("web")
+@act("translators")
 def web_server_killed_as_the_leader_pauses(trial: Any, cluster: Any, network: Any) -> None:
     """It dies with orders on their way, whose outcomes nobody hears."""
     cluster.pause([cluster.leader()])
@@ -18,7 +19,7 @@ def web_server_killed_as_the_leader_pauses(trial: Any, cluster: Any, network: An
         trial.annex.start_servers(server)
 
 
-@act("web")
+@act("translators")
 def web_servers_paused_in_turn(trial: Any, cluster: Any, network: Any) -> None:
     """One wakes with copies that are still within their window. Most of the other's are not."""
     for server, seconds in enumerate([3, 8]):
@@ -27,3 +28,25 @@ def web_servers_paused_in_turn(trial: Any, cluster: Any, network: Any) -> None:
             trial.hold(seconds)
             trial.annex.signal(server, signal.SIGCONT)
         trial.hold(3)
+
+
+@act("translators")
+def clearing_deaf_in_turn(trial: Any, cluster: Any, network: Any) -> None:
+    """It is too short for an engine to give up, so TCP delivers its orders seconds late."""
+    for front_end in cluster("feeds"):
+        network.drop([CLIENTS], [front_end])
+        trial.hold(2.5)
+        network.heal()
+        trial.hold(4)
+
+
+@act("translators")
+def clearing_paused_and_killed_in_turn(trial: Any, cluster: Any, network: Any) -> None:
+    for front_end in cluster("feeds"):
+        cluster.pause([front_end])
+        trial.hold(2.5)
+        cluster.mend()
+        trial.hold(3)
+        cluster.kill([front_end, cluster.leader()])
+        cluster.await_ready(cluster.mend())
+        trial.hold(2)
