@@ -46,6 +46,10 @@ class Clients:
         for kind, who, at, number, data in tapes():
             if kind == b"S":
                 self.add(("trader", who, 0), at, number, decode(data))
+            elif kind == b"A" and at > PROMOTED_AT:
+                # A trader takes no heed of what comes on a connection that it has left, and so asks for those numbers again.
+                heeded = int.from_bytes(data, "little") - 1
+                self.before["trader", who, 0] = {each: message for each, message in self.before["trader", who, 0].items() if each <= heeded}
             elif kind == b"F":
                 self.add_from_feed(who, at, decode(data))
             elif kind == b"C":
