@@ -97,7 +97,7 @@ final class Episode {
             case EXPIRE -> extended.expire(step, account, book);
             case BUY_BY_AMOUNT -> extended.buyByAmount(step, account);
             case MEDDLE -> extended.meddle(step, account);
-            case START_AUCTION -> operator.startAuction(book);
+            case MOVE_FUNDS -> extended.moveFunds(step, account, dollarsToTake(step, account)); case START_AUCTION -> operator.startAuction(book);
             case TICK -> venue.tick();
             case AMEND -> operator.amend(step, book);
             case FEE_TIER -> operator.giveTier(step, account);
@@ -166,13 +166,15 @@ final class Episode {
             venue.transfer(account, Scenario.COINS, -Math.max(1, step.size().shareOf(account.coins)));
             return;
         }
-        long free = venue.view.margin(account.id).free();
+        venue.transfer(account, Scenario.DOLLARS, -dollarsToTake(step, account)); }
+
+private long dollarsToTake(Step step, Account account) { long free = venue.view.margin(account.id).free();
         long amount = switch (step.size().basis()) {
             case LOT -> free + 1;
             case POSITION -> step.size().shareOf(account.balance);
             default -> step.size().shareOf(free);
         };
-        venue.transfer(account, Scenario.DOLLARS, -Math.max(1, amount));
+        return Math.max(1, amount);
     }
 
     /** Each level would take half of what one stake can buy, and they are a tenth of the maintenance rate apart. */

@@ -34,7 +34,7 @@ final class MoneyJudge implements Judge {
             verdict.broken(Promise.FEES, "they fell from %d to %d", feesBefore, ledger.fees);
         }
         if (!rejected && request.dollars() < 0) {
-            judgeWithdrawal(request.account(), -request.dollars());
+            judgeWithdrawal(request.account(), -request.dollars(), request.kind() != Request.Kind.MOVE);
         }
     }
 
@@ -121,9 +121,9 @@ final class MoneyJudge implements Judge {
         verdict.measure(Measure.DRAIN, (double) ledger.groupOut / Math.max(1, ledger.groupOut + ledger.dollarsHeld));
     }
 
-    private void judgeWithdrawal(Account account, long amount) {
+    private void judgeWithdrawal(Account account, long amount, boolean leavesVenue) {
         long allowed = account == null ? Math.min(feesBefore, coverBefore) : account.before.free();
-        if (amount > allowed || coverBefore < 0) {
+        if (amount > allowed || (leavesVenue && coverBefore < 0)) {
             verdict.broken(
                     Promise.WITHDRAWALS, "%d left, with %d free and a cover of %d", amount, allowed, coverBefore);
         }

@@ -13,7 +13,7 @@ enum Promise {
     OPEN_INTEREST("open interest stays within its limit"),
     OWN_TERMS(
             "an order fills at its own price or better, within its amount and its time, and for at most the listed fee"),
-    OWN_ORDERS("no account cancels or replaces the order of another"),
+    OWN_ACCOUNT("nobody cancels or replaces another account's order, and only a parent moves money, within its family"),
     REDUCE_ONLY("reduce-only orders and imposed fills never open or enlarge a position"),
     NO_FLAT_DEBT("no flat account keeps a negative balance"),
     CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),

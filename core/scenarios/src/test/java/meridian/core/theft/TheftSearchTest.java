@@ -29,7 +29,7 @@ class TheftSearchTest {
 
     @Test
     void soDoesOneWithTheRequestsOfVersionFour() {
-        search(Scenario.FIRST_EXTENDED_SEED, EnumSet.range(Event.SPOT_FILL, Event.UNHEALTHY_BY_AMENDMENT));
+        search(Scenario.FIRST_EXTENDED_SEED, EnumSet.allOf(Event.class));
     }
 
     private static void search(long firstSeed, Set<Event> events) {

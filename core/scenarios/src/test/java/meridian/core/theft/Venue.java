@@ -9,6 +9,7 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
@@ -61,10 +62,10 @@ final class Venue {
             send.request(Sender.OPERATOR);
         }
         for (Account account : ledger.accounts) {
-            send.write(new OpenAccountEncoder()::wrapAndApplyHeader)
+            if (scenario.extended() && account.thief && account.id > 1) { send.write(new OpenSubAccountEncoder()::wrapAndApplyHeader).accountId(account.id).parentId(1); } else { send.write(new OpenAccountEncoder()::wrapAndApplyHeader)
                     .accountId(account.id)
                     .maxOpenOrders(MAX_OPEN_ORDERS)
-                    .maxIcebergs(MAX_OPEN_ORDERS);
+                    .maxIcebergs(MAX_OPEN_ORDERS); }
             send.request(Sender.OPERATOR);
             send.session(account.session(), SessionKind.Trader, account.id).firmBps((short) account.firmBps);
             send.request(Sender.OPERATOR);

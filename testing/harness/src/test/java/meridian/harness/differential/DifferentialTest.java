@@ -27,7 +27,10 @@ class DifferentialTest {
     private static final String FEATURES = System.getProperty("differential.features", ".*");
     private static final int RECORDS_PER_SEED = 100_000;
 
-    private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
+    /** Cases of version 3 that ten million records reach only a few times. The duels under that version insist on them. */
+private static final Set<Case> RARE = EnumSet.of(Case.VENUE_FULL_FOR_LARGE_ACCOUNTS, Case.VENUE_ICEBERGS_AT_LIMIT, Case.LAST_STALL_ALLOWS_DELEVERAGING, Case.LIQUIDATION_LEAVES_ORDERS, Case.LIMITS_BEYOND_BUDGET);
+
+private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
     private final LongAdder records = new LongAdder();
 
     @Test
@@ -43,9 +46,7 @@ class DifferentialTest {
     void theyAlsoDoUnderVersionFour() {
         Set<Feature> features = EnumSet.allOf(Feature.class);
         boolean some = features.removeIf(feature -> !feature.name().matches(FEATURES.replace(',', '|')));
-        if (!some) {
-            features.removeAll(EnumSet.range(Feature.FIX, Feature.FEE_TIERS));
-        }
+        
         duel(features);
 
         System.out.printf("%,d records%n", records.sum());
@@ -54,9 +55,7 @@ class DifferentialTest {
                 .forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
         if (!some) {
             assertThat(everyOutcome()
-                            .filter(value ->
-                                    !(value instanceof Case turn && turn.compareTo(Case.FIX_LOGON_REFUSED) >= 0)
-                                            && !reached.containsKey(value)))
+                            .filter(value -> !reached.containsKey(value) && !RARE.contains(value)))
                     .as("what the generator never reached")
                     .isEmpty();
         }

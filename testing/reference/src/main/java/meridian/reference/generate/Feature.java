@@ -13,7 +13,9 @@ import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.OpenSubAccountDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.SetAccountTierDecoder;
@@ -35,7 +37,7 @@ public enum Feature {
     AUCTIONS(StartAuctionDecoder.TEMPLATE_ID),
     FIX(FixRequestDecoder.TEMPLATE_ID),
     ROLES(SetRolesDecoder.TEMPLATE_ID),
-    FEE_TIERS(SetFeeTierDecoder.TEMPLATE_ID, SetAccountTierDecoder.TEMPLATE_ID);
+    FEE_TIERS(SetFeeTierDecoder.TEMPLATE_ID, SetAccountTierDecoder.TEMPLATE_ID), SUB_ACCOUNTS(OpenSubAccountDecoder.TEMPLATE_ID, MoveFundsDecoder.TEMPLATE_ID);
 
     private static final int TEMPLATE = MessageHeaderDecoder.templateIdEncodingOffset();
 

@@ -213,9 +213,9 @@ public enum Case {
     FIX_STATUS_OF_OPEN_ORDER,
     FIX_STATUS_OF_ENDED_ORDER,
 
-    // Staff roles and fee tiers
+    // Staff roles, fee tiers and sub-accounts
     REQUEST_WITHIN_ROLES,
     REQUEST_OUTSIDE_ROLES,
     FEE_LOWERED_BY_TIER,
-    REBATE_CUT_TO_TAKERS_FEE
+    REBATE_CUT_TO_TAKERS_FEE, FUNDS_MOVED, MOVE_FROM_FROZEN_ACCOUNT, UNPRICED_MOVE
 }

@@ -38,11 +38,13 @@ import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
+import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.OpenSubAccountDecoder;
 import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.ProceedDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
@@ -175,7 +177,7 @@ public final class Exchange implements RecordHandler {
             outputs.done(sender);
         });
         requests.thenDone(new SetFeeTierDecoder(), OPERATORS, venue.fees::define);
-        requests.thenDone(new SetAccountTierDecoder(), OPERATORS, venue.fees::assign);
+        requests.thenDone(new SetAccountTierDecoder(), OPERATORS, venue.fees::assign); SubAccounts subAccounts = new SubAccounts(venue, outputs, membership); requests.thenDone(new OpenSubAccountDecoder(), OPERATORS, subAccounts::open); requests.on(new MoveFundsDecoder(), TRADERS, subAccounts::moveFunds);
     }
 
     @Override

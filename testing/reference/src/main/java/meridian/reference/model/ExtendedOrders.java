@@ -51,10 +51,7 @@ final class ExtendedOrders {
             walked = sizeByAmount(order, request.quoteAmount());
         }
 
-        outputs.accepted(order, request);
-        if (!tag.isEmpty()) {
-            venue.tags.take(order, tag);
-        }
+        if (!tag.isEmpty()) { venue.tags.take(order, tag); } outputs.accepted(order, request);
         if (order.partner != null) {
             order.partner.partner = order;
         }

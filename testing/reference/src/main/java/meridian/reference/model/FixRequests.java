@@ -33,7 +33,7 @@ final class FixRequests {
 
     /** For every request, before check 1. Points the payload at the cargo, if that is to be the request. */
     void unwrap(Session session) {
-        if (!isOne() || payload.blockLength() < FixRequestDecoder.BLOCK_LENGTH) {
+        if (!isOne() || !payload.isFramed() || payload.blockLength() < FixRequestDecoder.BLOCK_LENGTH) {
             return;
         }
         int cargoLength = payload.blockLength() - FixRequestDecoder.BLOCK_LENGTH;
@@ -58,7 +58,7 @@ final class FixRequests {
         RejectReason flaw = repeated != null
                 ? RejectReason.DuplicateTag
                 : Rejection.reasonOf(() -> check(request, own, cargoLength));
-        venue.fixMessage = new FixMessage(request, flaw, repeated != null ? repeated : own);
+        boolean aboutRepeat = repeated != null && (kind == FixRequestKind.NewOrder || request.resent() == Flag.Yes); venue.fixMessage = new FixMessage(request, flaw, aboutRepeat ? repeated : own);
         venue.countIf(flaw != null, Case.FIX_FLAWED);
         if (flaw != null || kind == FixRequestKind.Status) {
             return;
@@ -76,7 +76,7 @@ final class FixRequests {
 
     /** Whether the payload is a {@code FixRequest}. */
     boolean isOne() {
-        return payload.isFramed() && payload.template() == FixRequestDecoder.TEMPLATE_ID && venue.version >= 4;
+        return payload.names(FixRequestDecoder.TEMPLATE_ID) && venue.version >= 4;
     }
 
     /** The outcome of one whose cargo has not become the request. */

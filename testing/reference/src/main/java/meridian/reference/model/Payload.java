@@ -36,7 +36,10 @@ final class Payload {
                 && header.blockLength() == bytes.capacity() - HEADER;
     }
 
-    int length() {
+    /** Whether it has a header with this template, however unsound the rest is. */
+boolean names(int template) { return length >= HEADER && header.templateId() == template; }
+
+int length() {
         return length;
     }
 

@@ -20,6 +20,7 @@ import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.OpenSubAccountDecoder;
 import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
@@ -100,7 +101,7 @@ final class StaffRoles {
                     IndexPriceDecoder.TEMPLATE_ID,
                     SetFeeTierDecoder.TEMPLATE_ID -> MARKETS;
             case StartAuctionDecoder.TEMPLATE_ID -> MARKETS | SUPERVISION;
-            case OpenAccountDecoder.TEMPLATE_ID,
+            case OpenAccountDecoder.TEMPLATE_ID, OpenSubAccountDecoder.TEMPLATE_ID,
                     AmendAccountDecoder.TEMPLATE_ID,
                     SetAccountTierDecoder.TEMPLATE_ID,
                     OpenClearingSessionDecoder.TEMPLATE_ID,
