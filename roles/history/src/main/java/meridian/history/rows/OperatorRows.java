@@ -10,16 +10,16 @@ import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
-import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.TransferKind;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** The rows for an operator's request, or a trader's transfer, that has been carried out. Its outcome does not say what it was. */
 final class OperatorRows {
     private final Core core;
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    
 
     OperatorRows(Core core) {
         this.core = core;
@@ -28,28 +28,28 @@ final class OperatorRows {
     void onDone(Batch batch, DirectBuffer request) {
         switch (Envelope.templateId(request, 0)) {
             case ListAssetDecoder.TEMPLATE_ID -> {
-                var listing = new ListAssetDecoder().wrapAndApplyHeader(request, 0, header);
+                var listing = read(new ListAssetDecoder(), request);
                 StateRows.addAsset(batch, core.asset(listing.assetId()));
             }
             case ListInstrumentDecoder.TEMPLATE_ID -> {
-                var listing = new ListInstrumentDecoder().wrapAndApplyHeader(request, 0, header);
+                var listing = read(new ListInstrumentDecoder(), request);
                 StateRows.addInstrument(
                         batch, core.instrument(listing.instrumentId()).listing());
             }
             case DepositDecoder.TEMPLATE_ID -> {
-                var deposit = new DepositDecoder().wrapAndApplyHeader(request, 0, header);
+                var deposit = read(new DepositDecoder(), request);
                 addTransfer(batch, deposit.reference(), deposit::referenceText);
             }
             case WithdrawDecoder.TEMPLATE_ID -> {
-                var withdrawal = new WithdrawDecoder().wrapAndApplyHeader(request, 0, header);
+                var withdrawal = read(new WithdrawDecoder(), request);
                 addTransfer(batch, withdrawal.reference(), withdrawal::referenceText);
             }
             case FundInsuranceDecoder.TEMPLATE_ID -> {
-                var payment = new FundInsuranceDecoder().wrapAndApplyHeader(request, 0, header);
+                var payment = read(new FundInsuranceDecoder(), request);
                 addTransfer(batch, payment.reference(), payment::referenceText);
             }
             case MoveFundsDecoder.TEMPLATE_ID -> {
-                var move = new MoveFundsDecoder().wrapAndApplyHeader(request, 0, header);
+                var move = read(new MoveFundsDecoder(), request);
                 batch.transfer(
                                 ChangeCause.SubAccountTransfer.name(),
                                 move.fromAccountId(),
@@ -62,7 +62,10 @@ final class OperatorRows {
         }
     }
 
-    /** A request with a number need not have the field for a text. */
+    /** The core ignores the version in a request's header, so this must too. */
+private static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer request) { decoder.wrap(request, Envelope.HEADER_BYTES, decoder.sbeBlockLength(), decoder.sbeSchemaVersion()); return decoder; }
+
+/** A request with a number need not have the field for a text. */
     private void addTransfer(Batch batch, long number, Supplier<String> text) {
         Transfer transfer = core.transfer(number == 0 ? ReferenceText.number(text.get()) : number)
                 .transfer();
