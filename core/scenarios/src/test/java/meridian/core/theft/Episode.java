@@ -97,7 +97,8 @@ final class Episode {
             case EXPIRE -> extended.expire(step, account, book);
             case BUY_BY_AMOUNT -> extended.buyByAmount(step, account);
             case MEDDLE -> extended.meddle(step, account);
-            case MOVE_FUNDS -> extended.moveFunds(step, account, dollarsToTake(step, account)); case START_AUCTION -> operator.startAuction(book);
+            case MOVE_FUNDS -> extended.moveFunds(step, account, dollarsToTake(step, account));
+            case START_AUCTION -> operator.startAuction(book);
             case TICK -> venue.tick();
             case AMEND -> operator.amend(step, book);
             case FEE_TIER -> operator.giveTier(step, account);
@@ -166,9 +167,11 @@ final class Episode {
             venue.transfer(account, Scenario.COINS, -Math.max(1, step.size().shareOf(account.coins)));
             return;
         }
-        venue.transfer(account, Scenario.DOLLARS, -dollarsToTake(step, account)); }
+        venue.transfer(account, Scenario.DOLLARS, -dollarsToTake(step, account));
+    }
 
-private long dollarsToTake(Step step, Account account) { long free = venue.view.margin(account.id).free();
+    private long dollarsToTake(Step step, Account account) {
+        long free = venue.view.margin(account.id).free();
         long amount = switch (step.size().basis()) {
             case LOT -> free + 1;
             case POSITION -> step.size().shareOf(account.balance);

@@ -186,14 +186,30 @@ final class ExtendedOrders {
     }
 
     void moveFunds(Step step, Account from, long dollars) {
- Account to = venue.ledger.account(step.other());
- Account sender = step.choice() % 4 == 3 ? to : venue.ledger.account(1);
- venue.send.write(new MoveFundsEncoder()::wrapAndApplyHeader).fromAccountId(from.id).toAccountId(to.id).assetId((short) Scenario.DOLLARS).amount(dollars);
- venue.apply(new Request(Request.Kind.MOVE, from, null, -dollars, 0), () -> { venue.send.request(sender.session());
-  if (venue.bookkeeper.rejection() == null) { venue.ledger.move(from, to, dollars); verdict.reached(Event.FUNDS_MOVED);
-   if (sender.id != 1 || !from.thief || !to.thief) { verdict.broken(Promise.OWN_ACCOUNT, "%s was not refused", sender); } } }, () -> "%s moves %d from %s to %s".formatted(sender, dollars, from, to)); }
+        Account to = venue.ledger.account(step.other());
+        Account sender = step.choice() % 4 == 3 ? to : venue.ledger.account(1);
+        venue.send
+                .write(new MoveFundsEncoder()::wrapAndApplyHeader)
+                .fromAccountId(from.id)
+                .toAccountId(to.id)
+                .assetId((short) Scenario.DOLLARS)
+                .amount(dollars);
+        venue.apply(
+                new Request(Request.Kind.MOVE, from, null, -dollars, 0),
+                () -> {
+                    venue.send.request(sender.session());
+                    if (venue.bookkeeper.rejection() == null) {
+                        venue.ledger.move(from, to, dollars);
+                        verdict.reached(Event.FUNDS_MOVED);
+                        if (sender.id != 1 || !from.thief || !to.thief) {
+                            verdict.broken(Promise.OWN_ACCOUNT, "%s was not refused", sender);
+                        }
+                    }
+                },
+                () -> "%s moves %d from %s to %s".formatted(sender, dollars, from, to));
+    }
 
-private void move(Account account, OpenOrder order, long trigger) {
+    private void move(Account account, OpenOrder order, long trigger) {
         long total = Math.min(2 * order.total, order.book.listing.maxQuantity());
         venue.send
                 .write(new ReplaceStopEncoder()::wrapAndApplyHeader)

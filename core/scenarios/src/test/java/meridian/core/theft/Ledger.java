@@ -47,7 +47,10 @@ final class Ledger {
     void transfer(Request request) {
         Account account = request.account();
         long dollars = request.dollars();
-        if (request.kind() == Request.Kind.MOVE) { return; } dollarsHeld += dollars;
+        if (request.kind() == Request.Kind.MOVE) {
+            return;
+        }
+        dollarsHeld += dollars;
         coinsHeld += request.coins();
         if (request.kind() == Request.Kind.FUND) {
             fund += dollars;
@@ -62,9 +65,14 @@ final class Ledger {
         }
     }
 
-    void move(Account from, Account to, long dollars) { from.balance -= dollars; to.balance += dollars; from.changed(); to.changed(); }
+    void move(Account from, Account to, long dollars) {
+        from.balance -= dollars;
+        to.balance += dollars;
+        from.changed();
+        to.changed();
+    }
 
-void settle(Account account, Fill fill, Request request) {
+    void settle(Account account, Fill fill, Request request) {
         fees += fill.fee();
         fundingTaken +=
                 fill.book().listing.perpetual() ? account.position(fill.book()).owed() : 0;

@@ -15,8 +15,8 @@ record Request(Kind kind, Account account, OpenOrder order, long dollars, long c
         CANCEL,
         TRANSFER,
         FUND,
-/** To another account of its family. */
-MOVE,
+        /** To another account of its family. */
+        MOVE,
         INDEX,
         /** A tick, or a request that only sets terms. */
         OTHER,

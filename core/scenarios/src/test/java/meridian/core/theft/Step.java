@@ -52,8 +52,8 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         /** The operator changes a book's tick, lot, fees or margins, as the thieves would like. */
         AMEND(3, false),
         FEE_TIER(1, false),
-/** The other thieves are sub-accounts of the first. Anybody may try to move money from or to anybody. */
-MOVE_FUNDS(3, false);
+        /** The other thieves are sub-accounts of the first. Anybody may try to move money from or to anybody. */
+        MOVE_FUNDS(3, false);
 
         private final int weight;
         private final boolean movesMarks;

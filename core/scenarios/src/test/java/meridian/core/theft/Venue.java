@@ -62,10 +62,16 @@ final class Venue {
             send.request(Sender.OPERATOR);
         }
         for (Account account : ledger.accounts) {
-            if (scenario.extended() && account.thief && account.id > 1) { send.write(new OpenSubAccountEncoder()::wrapAndApplyHeader).accountId(account.id).parentId(1); } else { send.write(new OpenAccountEncoder()::wrapAndApplyHeader)
-                    .accountId(account.id)
-                    .maxOpenOrders(MAX_OPEN_ORDERS)
-                    .maxIcebergs(MAX_OPEN_ORDERS); }
+            if (scenario.extended() && account.thief && account.id > 1) {
+                send.write(new OpenSubAccountEncoder()::wrapAndApplyHeader)
+                        .accountId(account.id)
+                        .parentId(1);
+            } else {
+                send.write(new OpenAccountEncoder()::wrapAndApplyHeader)
+                        .accountId(account.id)
+                        .maxOpenOrders(MAX_OPEN_ORDERS)
+                        .maxIcebergs(MAX_OPEN_ORDERS);
+            }
             send.request(Sender.OPERATOR);
             send.session(account.session(), SessionKind.Trader, account.id).firmBps((short) account.firmBps);
             send.request(Sender.OPERATOR);

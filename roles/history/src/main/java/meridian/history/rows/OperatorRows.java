@@ -19,7 +19,6 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 /** The rows for an operator's request, or a trader's transfer, that has been carried out. Its outcome does not say what it was. */
 final class OperatorRows {
     private final Core core;
-    
 
     OperatorRows(Core core) {
         this.core = core;
@@ -63,9 +62,12 @@ final class OperatorRows {
     }
 
     /** The core ignores the version in a request's header, so this must too. */
-private static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer request) { decoder.wrap(request, Envelope.HEADER_BYTES, decoder.sbeBlockLength(), decoder.sbeSchemaVersion()); return decoder; }
+    private static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer request) {
+        decoder.wrap(request, Envelope.HEADER_BYTES, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
+        return decoder;
+    }
 
-/** A request with a number need not have the field for a text. */
+    /** A request with a number need not have the field for a text. */
     private void addTransfer(Batch batch, long number, Supplier<String> text) {
         Transfer transfer = core.transfer(number == 0 ? ReferenceText.number(text.get()) : number)
                 .transfer();

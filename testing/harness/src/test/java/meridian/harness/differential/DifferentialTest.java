@@ -28,9 +28,14 @@ class DifferentialTest {
     private static final int RECORDS_PER_SEED = 100_000;
 
     /** Cases of version 3 that ten million records reach only a few times. The duels under that version insist on them. */
-private static final Set<Case> RARE = EnumSet.of(Case.VENUE_FULL_FOR_LARGE_ACCOUNTS, Case.VENUE_ICEBERGS_AT_LIMIT, Case.LAST_STALL_ALLOWS_DELEVERAGING, Case.LIQUIDATION_LEAVES_ORDERS, Case.LIMITS_BEYOND_BUDGET);
+    private static final Set<Case> RARE = EnumSet.of(
+            Case.VENUE_FULL_FOR_LARGE_ACCOUNTS,
+            Case.VENUE_ICEBERGS_AT_LIMIT,
+            Case.LAST_STALL_ALLOWS_DELEVERAGING,
+            Case.LIQUIDATION_LEAVES_ORDERS,
+            Case.LIMITS_BEYOND_BUDGET);
 
-private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
+    private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
     private final LongAdder records = new LongAdder();
 
     @Test
@@ -46,7 +51,7 @@ private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
     void theyAlsoDoUnderVersionFour() {
         Set<Feature> features = EnumSet.allOf(Feature.class);
         boolean some = features.removeIf(feature -> !feature.name().matches(FEATURES.replace(',', '|')));
-        
+
         duel(features);
 
         System.out.printf("%,d records%n", records.sum());
@@ -54,8 +59,7 @@ private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
                 .filter(DifferentialTest::needsVersionFour)
                 .forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
         if (!some) {
-            assertThat(everyOutcome()
-                            .filter(value -> !reached.containsKey(value) && !RARE.contains(value)))
+            assertThat(everyOutcome().filter(value -> !reached.containsKey(value) && !RARE.contains(value)))
                     .as("what the generator never reached")
                     .isEmpty();
         }

@@ -55,7 +55,7 @@ final class Backlogs {
             return;
         }
         Side side = dice.side();
-        int direction = side == Side.Buy ? 1 : -1;
+        long direction = side == Side.Buy ? 1 : -1;
         List<Trader> holders =
                 Stream.generate(this::rich).limit(dice.between(1, 4)).toList();
         for (Market market : markets) {
@@ -170,7 +170,9 @@ final class Backlogs {
         }
         List<Trader> holders = List.of(rich(), rich());
         for (Trader holder : holders) {
-            for (int count = holder == holders.get(0) ? dice.oneOf(30, 4_989, 4_990, 5_000, 5_001) : 30;
+            for (int count = holder.sessionId() == holders.get(0).sessionId()
+                            ? dice.oneOf(30, 4_989, 4_990, 5_000, 5_001)
+                            : 30;
                     count > 0;
                     count--) {
                 tape.request(
@@ -284,7 +286,7 @@ final class Backlogs {
     }
 
     private void pileUpStops(Trader trader, Market market, Side side, int count, TriggerSource ofAThird) {
-        int direction = side == Side.Buy ? 1 : -1;
+        long direction = side == Side.Buy ? 1 : -1;
         for (int index = 0; index < count; index++) {
             tape.request(
                     trader.sessionId(),

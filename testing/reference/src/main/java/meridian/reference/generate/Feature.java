@@ -37,10 +37,12 @@ public enum Feature {
     AUCTIONS(StartAuctionDecoder.TEMPLATE_ID),
     FIX(FixRequestDecoder.TEMPLATE_ID),
     ROLES(SetRolesDecoder.TEMPLATE_ID),
-    FEE_TIERS(SetFeeTierDecoder.TEMPLATE_ID, SetAccountTierDecoder.TEMPLATE_ID), SUB_ACCOUNTS(OpenSubAccountDecoder.TEMPLATE_ID, MoveFundsDecoder.TEMPLATE_ID);
+    FEE_TIERS(SetFeeTierDecoder.TEMPLATE_ID, SetAccountTierDecoder.TEMPLATE_ID),
+    SUB_ACCOUNTS(OpenSubAccountDecoder.TEMPLATE_ID, MoveFundsDecoder.TEMPLATE_ID);
 
     private static final int TEMPLATE = MessageHeaderDecoder.templateIdEncodingOffset();
 
+    @SuppressWarnings("ImmutableEnumChecker") // It comes from List.of.
     private final List<Integer> templates;
 
     Feature(Integer... templates) {

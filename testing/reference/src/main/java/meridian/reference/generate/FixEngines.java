@@ -26,6 +26,7 @@ final class FixEngines {
     private final ExtendedOrders extendedOrders;
     private final Map<Integer, List<Sent>> sentBySession = new HashMap<>();
 
+    @SuppressWarnings("ArrayRecordComponent") // They are never compared.
     private record Sent(byte[] tag, Side side, Quote terms) {}
 
     FixEngines(Dice dice, World world, Tape tape, ClearingFirms clearingFirms, ExtendedOrders extendedOrders) {

@@ -153,7 +153,10 @@ public final class SequenceGenerator implements OutputHandler {
         Staff staff = new Staff(dice, world, tape, operators);
         weigh(Feature.ROLES, 8, () -> staff.delegate(() -> dice.pick(actions).run()));
         weigh(Feature.FEE_TIERS, 10, staff::defineTier);
-        weigh(Feature.FEE_TIERS, 20, staff::assignTier); Families families = new Families(dice, world, tape, operators); weigh(Feature.SUB_ACCOUNTS, 8, families::open); weigh(Feature.SUB_ACCOUNTS, 150, families::moveFunds);
+        weigh(Feature.FEE_TIERS, 20, staff::assignTier);
+        Families families = new Families(dice, world, tape, operators);
+        weigh(Feature.SUB_ACCOUNTS, 8, families::open);
+        weigh(Feature.SUB_ACCOUNTS, 150, families::moveFunds);
     }
 
     /** Goes on until at least this many records exist in all. */

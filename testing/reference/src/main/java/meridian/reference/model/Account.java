@@ -22,10 +22,10 @@ final class Account {
     int maxOpenOrders;
     int maxIcebergs;
     int feeTier;
-/** Null unless it is a sub-account. */
-Account parent;
+    /** Null unless it is a sub-account. */
+    Account parent;
 
-int subAccounts;
+    int subAccounts;
     /** Null while it is off. */
     Protections.Protection protection;
 

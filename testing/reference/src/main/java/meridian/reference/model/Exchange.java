@@ -177,7 +177,10 @@ public final class Exchange implements RecordHandler {
             outputs.done(sender);
         });
         requests.thenDone(new SetFeeTierDecoder(), OPERATORS, venue.fees::define);
-        requests.thenDone(new SetAccountTierDecoder(), OPERATORS, venue.fees::assign); SubAccounts subAccounts = new SubAccounts(venue, outputs, membership); requests.thenDone(new OpenSubAccountDecoder(), OPERATORS, subAccounts::open); requests.on(new MoveFundsDecoder(), TRADERS, subAccounts::moveFunds);
+        requests.thenDone(new SetAccountTierDecoder(), OPERATORS, venue.fees::assign);
+        SubAccounts subAccounts = new SubAccounts(venue, outputs, membership);
+        requests.thenDone(new OpenSubAccountDecoder(), OPERATORS, subAccounts::open);
+        requests.on(new MoveFundsDecoder(), TRADERS, subAccounts::moveFunds);
     }
 
     @Override

@@ -51,7 +51,10 @@ final class ExtendedOrders {
             walked = sizeByAmount(order, request.quoteAmount());
         }
 
-        if (!tag.isEmpty()) { venue.tags.take(order, tag); } outputs.accepted(order, request);
+        if (!tag.isEmpty()) {
+            venue.tags.take(order, tag);
+        }
+        outputs.accepted(order, request);
         if (order.partner != null) {
             order.partner.partner = order;
         }

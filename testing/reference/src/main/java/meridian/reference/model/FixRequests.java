@@ -58,7 +58,8 @@ final class FixRequests {
         RejectReason flaw = repeated != null
                 ? RejectReason.DuplicateTag
                 : Rejection.reasonOf(() -> check(request, own, cargoLength));
-        boolean aboutRepeat = repeated != null && (kind == FixRequestKind.NewOrder || request.resent() == Flag.Yes); venue.fixMessage = new FixMessage(request, flaw, aboutRepeat ? repeated : own);
+        boolean aboutRepeat = repeated != null && (kind == FixRequestKind.NewOrder || request.resent() == Flag.Yes);
+        venue.fixMessage = new FixMessage(request, flaw, aboutRepeat ? repeated : own);
         venue.countIf(flaw != null, Case.FIX_FLAWED);
         if (flaw != null || kind == FixRequestKind.Status) {
             return;

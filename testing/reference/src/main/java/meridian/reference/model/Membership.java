@@ -58,16 +58,25 @@ final class Membership {
         require(inRange, RejectReason.InvalidField);
         require(!venue.accounts.containsKey(id), RejectReason.AlreadyExists);
         require(clearingSessionId == 0 || venue.isClearingSession(clearingSessionId), RejectReason.UnknownSession);
-        open(id, clearingSessionId == 0 ? 0 : venue.session(clearingSessionId).firm.id, request.maxOpenOrders(), request.maxIcebergs()); }
+        open(
+                id,
+                clearingSessionId == 0 ? 0 : venue.session(clearingSessionId).firm.id,
+                request.maxOpenOrders(),
+                request.maxIcebergs());
+    }
 
-/** Throws unless there is memory for it. */
-Account open(int id, int firmId, int maxOpenOrders, int maxIcebergs) {
-venue.memory.take(counts -> { counts.accounts++; counts.highestAccountId = Math.max(counts.highestAccountId, id); });
-Account account = new Account(id, firmId, maxOpenOrders, maxIcebergs, venue);
+    /** Throws unless there is memory for it. */
+    Account open(int id, int firmId, int maxOpenOrders, int maxIcebergs) {
+        venue.memory.take(counts -> {
+            counts.accounts++;
+            counts.highestAccountId = Math.max(counts.highestAccountId, id);
+        });
+        Account account = new Account(id, firmId, maxOpenOrders, maxIcebergs, venue);
         venue.accounts.put(id, account);
         venue.everyAccount.add(account);
         venue.accountIds.set(id);
-        venue.highestAccountId = Math.max(venue.highestAccountId, id); return account;
+        venue.highestAccountId = Math.max(venue.highestAccountId, id);
+        return account;
     }
 
     void openSession(OpenSessionDecoder request) {

@@ -37,9 +37,11 @@ final class Payload {
     }
 
     /** Whether it has a header with this template, however unsound the rest is. */
-boolean names(int template) { return length >= HEADER && header.templateId() == template; }
+    boolean names(int template) {
+        return length >= HEADER && header.templateId() == template;
+    }
 
-int length() {
+    int length() {
         return length;
     }
 

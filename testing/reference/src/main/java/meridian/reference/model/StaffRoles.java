@@ -101,7 +101,8 @@ final class StaffRoles {
                     IndexPriceDecoder.TEMPLATE_ID,
                     SetFeeTierDecoder.TEMPLATE_ID -> MARKETS;
             case StartAuctionDecoder.TEMPLATE_ID -> MARKETS | SUPERVISION;
-            case OpenAccountDecoder.TEMPLATE_ID, OpenSubAccountDecoder.TEMPLATE_ID,
+            case OpenAccountDecoder.TEMPLATE_ID,
+                    OpenSubAccountDecoder.TEMPLATE_ID,
                     AmendAccountDecoder.TEMPLATE_ID,
                     SetAccountTierDecoder.TEMPLATE_ID,
                     OpenClearingSessionDecoder.TEMPLATE_ID,

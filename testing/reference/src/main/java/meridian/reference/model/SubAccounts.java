@@ -10,39 +10,59 @@ import meridian.protocol.sbe.RejectReason;
 
 /** Section 18: accounts that have a parent, and money that moves within a family. */
 final class SubAccounts {
-private static final int MAX_PER_PARENT = 100;
+    private static final int MAX_PER_PARENT = 100;
 
-private final Venue venue;private final Outputs outputs;private final Membership membership;
+    private final Venue venue;
+    private final Outputs outputs;
+    private final Membership membership;
 
+    SubAccounts(Venue venue, Outputs outputs, Membership membership) {
+        this.venue = venue;
+        this.outputs = outputs;
+        this.membership = membership;
+    }
 
-SubAccounts(Venue venue, Outputs outputs, Membership membership) {this.venue = venue;this.outputs = outputs;this.membership = membership;}
+    void open(OpenSubAccountDecoder request) {
+        venue.requireFinal(4);
+        require(between(request.accountId(), 1, Numbers.MAX_LARGE_ID), RejectReason.InvalidField);
+        require(!venue.accounts.containsKey(request.accountId()), RejectReason.AlreadyExists);
+        Account parent = venue.account(request.parentId());
+        require(parent.parent == null, RejectReason.InvalidField);
+        require(parent.subAccounts < MAX_PER_PARENT, RejectReason.TooManySubAccounts);
+        Account account = membership.open(
+                request.accountId(), parent.clearingSessionId, parent.maxOpenOrders, parent.maxIcebergs);
+        account.feeTier = parent.feeTier;
+        account.parent = parent;
+        parent.subAccounts++;
+    }
 
-void open(OpenSubAccountDecoder request) {
- venue.requireFinal(4);
- require(between(request.accountId(), 1, Numbers.MAX_LARGE_ID), RejectReason.InvalidField);
- require(!venue.accounts.containsKey(request.accountId()), RejectReason.AlreadyExists);
- Account parent = venue.account(request.parentId());
- require(parent.parent == null, RejectReason.InvalidField);
- require(parent.subAccounts < MAX_PER_PARENT, RejectReason.TooManySubAccounts);
- Account account = membership.open(request.accountId(), parent.clearingSessionId, parent.maxOpenOrders, parent.maxIcebergs);
- account.feeTier = parent.feeTier; account.parent = parent; parent.subAccounts++; }
+    void moveFunds(Session sender, MoveFundsDecoder request) {
+        venue.requireFinal(4);
+        Account from = within(sender.account, request.fromAccountId());
+        Account to = within(sender.account, request.toAccountId());
+        int assetId = venue.asset(request.assetId()).id;
+        long amount = request.amount();
+        require(amount > 0 && from != to, RejectReason.InvalidField);
+        venue.check(!from.withdrawalsFrozen, RejectReason.WithdrawalsFrozen, Case.MOVE_FROM_FROZEN_ACCOUNT);
+        venue.check(
+                assetId != Numbers.MARGIN_ASSET || !from.isUnpriced(venue),
+                RejectReason.StaleIndex,
+                Case.UNPRICED_MOVE);
+        require(amount <= from.free(assetId), RejectReason.InsufficientFunds);
+        venue.count(Case.FUNDS_MOVED);
+        credit(from, assetId, -amount, to);
+        credit(to, assetId, amount, from);
+        outputs.done(sender);
+    }
 
-void moveFunds(Session sender, MoveFundsDecoder request) {
- venue.requireFinal(4);
- Account from = within(sender.account, request.fromAccountId());
- Account to = within(sender.account, request.toAccountId());
- int assetId = venue.asset(request.assetId()).id;
- long amount = request.amount();
- require(amount > 0 && from != to, RejectReason.InvalidField);
- venue.check(!from.withdrawalsFrozen, RejectReason.WithdrawalsFrozen, Case.MOVE_FROM_FROZEN_ACCOUNT);
- venue.check(assetId != Numbers.MARGIN_ASSET || !from.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_MOVE);
- require(amount <= from.free(assetId), RejectReason.InsufficientFunds);
- venue.count(Case.FUNDS_MOVED);
- credit(from, assetId, -amount, to);
- credit(to, assetId, amount, from);
- outputs.done(sender); }
+    private Account within(Account head, int id) {
+        Account account = venue.accounts.get(id);
+        require(account != null && (account == head || account.parent == head), RejectReason.NotPermitted);
+        return account;
+    }
 
-private Account within(Account head, int id) { Account account = venue.accounts.get(id); require(account != null && (account == head || account.parent == head), RejectReason.NotPermitted); return account; }
-
-private void credit(Account account, int assetId, long amount, Account other) { venue.credit(account, assetId, amount); outputs.balanceChanged(account, assetId, ChangeCause.SubAccountTransfer, amount, other.id); }
+    private void credit(Account account, int assetId, long amount, Account other) {
+        venue.credit(account, assetId, amount);
+        outputs.balanceChanged(account, assetId, ChangeCause.SubAccountTransfer, amount, other.id);
+    }
 }

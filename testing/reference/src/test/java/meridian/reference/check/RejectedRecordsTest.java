@@ -20,7 +20,7 @@ class RejectedRecordsTest extends PlantedBugs {
     private static final int OPERATOR = 1;
     private static final int NO_WITNESS = 900;
 
-    private final long poisoned = run.sequence.size() + 1;
+    private final long poisoned = run.sequence.size() + 1L;
     private final long timelineId = run.exchange.timelineId();
     private final List<Integer> witnesses = List.copyOf(run.exchange.witnesses());
     private final List<Integer> majority = witnesses.subList(0, witnesses.size() / 2 + 1);
