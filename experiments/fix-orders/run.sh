@@ -11,5 +11,5 @@ for id in $(seq 101 116); do
   ./meridian deposit $id 100000000 USD --reference load-$id
 done > /dev/null
 for load in "$@"; do
-  java -cp 'dist/latest/lib/*' experiments/fix-orders/FixLoad.java $port "$MERIDIAN_CLUSTER/passwords" 101 $load
+  java --add-opens java.base/jdk.internal.misc=ALL-UNNAMED -cp 'dist/latest/lib/*' experiments/fix-orders/FixLoad.java $port "$MERIDIAN_CLUSTER/passwords" 101 $load
 done
