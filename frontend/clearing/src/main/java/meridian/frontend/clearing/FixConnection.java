@@ -62,7 +62,7 @@ final class FixConnection extends ClientConnection {
     @Override
     protected void onVerdict(LoginVerdict verdict) {
         if (!verdict.admits() || verdict.kind() != (logon.isForOrders() ? SessionKind.Trader : SessionKind.Clearing)) {
-            boolean isAStrayTrader = verdict.admits() && verdict.kind() == SessionKind.Trader;
+            boolean isAStrayTrader = verdict.admits() && verdict.kind() == SessionKind.Trader && !logon.isForRecovery();
             refuseAccess(
                     Tag.PASSWORD,
                     refusal(verdict) + (isAStrayTrader ? ": a trader logs on to TargetCompID " + Fix.ORDERS : ""));

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import meridian.client.OperatorClient;
+import meridian.operator.cluster.Await;
 import meridian.operator.local.Launch;
 import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
@@ -254,6 +255,30 @@ class FixOrdersTest {
             again.send("35=D|34=5|11=c" + BUY);
             again.send("35=5|34=6");
             again.expect("34=2|43=Y|11=b|150=4", "34=4|11=c|150=0", "35=5|34=5");
+        }
+    }
+
+    @Test
+    void whatWasCancelledOnDisconnectIsReportedWhenTheEngineComesBack() throws Exception {
+        int id = newTrader();
+        cluster.venue().request(operator -> operator.amendSession(id, true, 0, 1, 0));
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), id, "34=1")) {
+            alice.send("35=D|34=2|11=a" + BUY);
+            alice.expect("34=2|11=a|150=0");
+        }
+        Await.until(
+                "the cancel",
+                PATIENCE,
+                () -> Await.unless(
+                        cluster.venue()
+                                        .query(client -> client.atLeast(
+                                                        cluster.venue().presentSequence())
+                                                .account(id))
+                                        .openOrders()
+                                == 0,
+                        "it is open"));
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(1), id, "34=3|789=3")) {
+            alice.expect("34=3|43=Y|11=a|150=4|58=Disconnected");
         }
     }
 

@@ -22,6 +22,7 @@ final class Stubs {
             case "config" -> config;
             case "clock" -> clock;
             case "admin" -> admin;
+            case "standsBy" -> false;
             case "incarnation" -> incarnation;
             case "tickets", "site" -> InvocationHandler.invokeDefault(proxy, method, arguments);
             default -> throw new UnsupportedOperationException(method.getName());
