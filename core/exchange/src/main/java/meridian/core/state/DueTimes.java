@@ -3,6 +3,7 @@ package meridian.core.state;
 import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Column;
+import meridian.core.store.Numbers;
 import meridian.core.store.SortedRows;
 import meridian.core.store.Table;
 
@@ -31,6 +32,10 @@ final class DueTimes {
         if (row == first) {
             first = rows.firstFrom(Long.MIN_VALUE);
         }
+    }
+
+    void listEarliest(int most, Numbers earliest) {
+        rows.listFirst(most, earliest);
     }
 
     boolean isAnyDue() {

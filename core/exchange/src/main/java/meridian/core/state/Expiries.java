@@ -2,9 +2,12 @@ package meridian.core.state;
 
 import meridian.core.store.Column;
 import meridian.core.store.Layout;
+import meridian.core.store.Numbers;
 
 /** The times until which some orders are good. */
 public final class Expiries extends OrderAttribute {
+    public static final int READ_AHEAD = 64;
+
     private static final Layout LAYOUT = Layout.chained("expiry", 8);
     private static final Column EXPIRES_AT = LAYOUT.number("expiresAtNanos");
     private static final Column EARLIER = LAYOUT.derived("earlier", Layout.ROW_BITS);
@@ -12,9 +15,12 @@ public final class Expiries extends OrderAttribute {
     private static final Column ORDER_ROW = LAYOUT.derived("orderRow", Layout.ROW_BITS);
 
     private final DueTimes times;
+    private final State state;
+    private final Numbers earliest = new Numbers(READ_AHEAD);
 
     Expiries(State state) {
         super(state.store, state.orderAttributes, LAYOUT, ORDER_ROW);
+        this.state = state;
         times = new DueTimes(state, this, EXPIRES_AT, EARLIER, LATER);
     }
 
@@ -36,6 +42,16 @@ public final class Expiries extends OrderAttribute {
     /** The row of the order that expired first, or {@code NONE}. */
     public int firstExpiredOrder() {
         return times.isAnyDue() ? orderRow(times.firstDue()) : NONE;
+    }
+
+    /** Brings into the cache what it takes to cancel the next {@link #READ_AHEAD} orders that expire, and changes nothing. */
+    public void readAhead() {
+        times.listEarliest(READ_AHEAD, earliest);
+        for (int index = 0; index < earliest.size; index++) {
+            earliest.values[index] = orderRow(earliest.values[index]);
+        }
+        state.orders.touch(earliest);
+        state.prefetch.beforeCancelling(earliest);
     }
 
     @Override

@@ -43,6 +43,21 @@ public final class SortedRows {
         return first;
     }
 
+    /** Lists the first rows, up to so many. */
+    public void listFirst(int most, Numbers rows) {
+        rows.clear();
+        listUnder(root, most, rows);
+    }
+
+    private void listUnder(int top, int most, Numbers rows) {
+        for (int row = top; row != NONE && rows.size < most; row = child(row, higher)) {
+            listUnder(child(table.checkUnlessTrusting(row), lower), most, rows);
+            if (rows.size < most) {
+                rows.add(row);
+            }
+        }
+    }
+
     // Each of these returns the new top of the part that it was given.
 
     private int addUnder(int top, int row) {

@@ -4,6 +4,7 @@ import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
 import meridian.core.state.Account;
+import meridian.core.state.Expiries;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Selection;
 import meridian.core.state.Session;
@@ -81,7 +82,10 @@ public final class VoidCancels {
 
     private void expire() {
         budget = WORK_OF_A_KIND_PER_TICK;
-        for (int row; budget > 0 && (row = state.expiries.firstExpiredOrder()) != NONE; ) {
+        for (int row, done = 0; budget > 0 && (row = state.expiries.firstExpiredOrder()) != NONE; done++) {
+            if (done % Expiries.READ_AHEAD == 0) {
+                state.expiries.readAhead();
+            }
             cancel(row);
         }
     }
