@@ -16,6 +16,8 @@ import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.disk.DataFormat;
+import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,7 +108,9 @@ class NodeCommandTest {
                     .contains(node.directory() + " holds '" + written + "'", "release 0.1.0");
             assertThat(node.directory().toFile().list()).containsExactly(written);
 
-            for (String earlierOrLater : new String[] {"2", "3", "4", "5", "8", "6"}) {
+            String later = Integer.toString(
+                    Integer.parseInt(DataFormat.CURRENT) + KnownVersions.ALL.newest() + 1 - ClusterVersions.FIRST);
+            for (String earlierOrLater : new String[] {"2", "3", "4", "5", later, "6"}) {
                 Files.writeString(node.directory().resolve("format"), earlierOrLater + "\n");
                 assertThat(refusal(file, node.name())).contains("data format '" + earlierOrLater + "'");
             }

@@ -55,9 +55,8 @@ public final class DataFormat {
         if (Files.exists(marker)) {
             String format = read(marker);
             if (format.equals(MIGRATABLE) && !isDamaged(directory)) {
-                throw new ConfigException(
-                        directory + " is in data format '" + format + "', of the release before this one."
-                                + " Stop the whole cluster, and carry its data over with 'meridian migrate'");
+                throw new ConfigException(directory + " is in data format '" + format + "', of release 0.2.0."
+                        + " Stop the whole cluster, and carry its data over with 'meridian migrate'");
             }
             int version = isDamaged(directory) ? ClusterVersions.FIRST : versionOf(format);
             if (version < ClusterVersions.FIRST) {

@@ -98,13 +98,14 @@ public final class Requests {
                 .quantity(lots * Market.LOT);
     }
 
+    /** In its first form, so that a workload is the same traffic in every release. */
     void massCancel(long clientOrderId, int instrumentId) {
-        blockLength = MassCancelEncoder.BLOCK_LENGTH;
+        blockLength = MassCancelEncoder.wholeAccountEncodingOffset();
         massCancel
                 .wrapAndApplyHeader(buffer, 0, header)
                 .clientOrderId(clientOrderId)
-                .instrumentId((short) instrumentId)
-                .wholeAccount(Flag.No);
+                .instrumentId((short) instrumentId);
+        header.blockLength(blockLength);
     }
 
     /** With so many entries on each side, which the caller fills in. */
