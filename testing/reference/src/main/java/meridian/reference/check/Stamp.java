@@ -3,6 +3,7 @@ package meridian.reference.check;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.FixOrderReportDecoder;
@@ -81,12 +82,16 @@ final class Stamp {
         if (Messages.hasDeadline(request)) {
             copy.putLong(Messages.DEADLINE, 0);
         }
+        if (Envelope.isShed(Messages.template(request), request.capacity())) {
+            forgetVersion();
+        }
         return digestOfCopy(request.capacity());
     }
 
     /** Of what the sequence has under this ID if a front end shed the request. */
     int digestOfShed(long clientOrderId) {
         shed.wrapAndApplyHeader(copy, 0, header).clientOrderId(clientOrderId);
+        forgetVersion();
         return digestOfCopy(header.encodedLength() + shed.encodedLength());
     }
 
@@ -100,7 +105,13 @@ final class Stamp {
         report.getBytes(0, bytes, 0, report.capacity());
         copy.putLong(Messages.TIME, TimeUnit.NANOSECONDS.toMillis(copy.getLong(Messages.TIME)));
         copy.putLong(MessageHeaderEncoder.ENCODED_LENGTH + sinceLastReport, 0);
+        forgetVersion();
         return digestOfCopy(report.capacity());
+    }
+
+    /** A Shed names the schema of the front end that made it, which may be of another release. FIX names no schema at all. */
+    private void forgetVersion() {
+        header.wrap(copy, 0).version(0);
     }
 
     private int digestOfCopy(int length) {
