@@ -54,6 +54,7 @@ public final class Clearing extends FrontEnd {
     /** Anybody can have a Logon refused, so after a burst the log gets one line a second. */
     private static final long LOG_LINE_NANOS = SECONDS.toNanos(1);
 
+    private static final long TIDY_INTERVAL_NANOS = SECONDS.toNanos(1);
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
 
     private final Node node;
@@ -61,6 +62,7 @@ public final class Clearing extends FrontEnd {
     private final Ingress ingress;
     private final Int2ObjectHashMap<Engine> engines = new Int2ObjectHashMap<>();
     private final Listings listings;
+    private final RequestRoom requestRoom = new RequestRoom();
     private final Semaphore firmsPlaces = new Semaphore(MAX_FIRMS);
     private final Semaphore tradersPlaces = new Semaphore(MAX_TRADERS);
     private final UnsafeBuffer request =
@@ -75,6 +77,7 @@ public final class Clearing extends FrontEnd {
     private final Map<String, Long> eventAtNanos = new HashMap<>();
     private final boolean needsTickets;
     private long ticketsRenewedNanos;
+    private long tidiedNanos;
     private long lastToken;
 
     public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
@@ -89,7 +92,7 @@ public final class Clearing extends FrontEnd {
         listings = new Listings(replicas(), clock());
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
         needsTickets = node.cluster().keys().isPresent();
-        ticketsRenewedNanos = clock().nanoTime();
+        tidiedNanos = ticketsRenewedNanos = clock().nanoTime();
         logLines = new Allowance(60 * LOG_LINE_NANOS, clock().nanoTime());
         admin = node.admin();
         admin.counter("logons_refused", "FIX Logons that were refused", logonsRefused::get);
@@ -128,6 +131,11 @@ public final class Clearing extends FrontEnd {
             for (Reservation repeat; hasRoomInSequence() && (repeat = engine.nextToRepeat(nowNanos)) != null; ) {
                 reserve(engine, repeat);
             }
+        }
+        if (nowNanos - tidiedNanos >= TIDY_INTERVAL_NANOS) {
+            tidiedNanos = nowNanos;
+            allEngines.removeIf(engine ->
+                    engine.tidy(replicas().venueNanos(), nowNanos) && engines.remove(engine.sessionId) != null);
         }
         if (needsTickets && nowNanos - ticketsRenewedNanos >= TICKET_INTERVAL_NANOS) {
             ticketsRenewedNanos = nowNanos;
@@ -214,6 +222,10 @@ public final class Clearing extends FrontEnd {
                         .logon(logon)
                         .expected(expected));
         return lastToken;
+    }
+
+    RequestRoom requestRoom() {
+        return requestRoom;
     }
 
     Listings listings() {

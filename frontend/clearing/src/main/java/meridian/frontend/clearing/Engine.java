@@ -36,6 +36,9 @@ final class Engine {
     /** A new ticket comes within seconds of the old one's end. */
     private static final long DOUBT_NANOS = MINUTES.toNanos(1);
 
+    /** Long enough for an engine to come back for the answer to its {@linkplain #noteExpected complaint}. */
+    private static final long KEPT_UNUSED_NANOS = MINUTES.toNanos(5);
+
     final int sessionId;
     final List<ReportStream> connections = new ArrayList<>();
 
@@ -62,9 +65,11 @@ final class Engine {
     private LoginClaim claim;
 
     private SharedStream stream;
+    private long usedNanos;
 
     Engine(int sessionId, long nowNanos) {
         this.sessionId = sessionId;
+        usedNanos = nowNanos;
         reservations = new Allowance(0, nowNanos);
         repeats = new Allowance(REPEAT_BURST_NANOS, nowNanos);
         forgetOutput();
@@ -122,7 +127,7 @@ final class Engine {
     }
 
     void renewTicket(ReplicaPair replicas) {
-        if (claim == null || (connections.isEmpty() && leaving.stream().noneMatch(FixConnection::isOpen))) {
+        if (claim == null || !isConnected()) {
             return;
         }
         LoginClaim shown = claim;
@@ -133,6 +138,20 @@ final class Engine {
                 onAdmitted(shown, verdict);
             }
         });
+    }
+
+    /** Traders are many, so nothing is kept for long of one that is quiet or has gone. Returns whether it may be forgotten. */
+    boolean tidy(long venueNanos, long nowNanos) {
+        if (!isTraders) {
+            return false;
+        }
+        stream.letGoIfQuiet(venueNanos);
+        usedNanos = isConnected() || owesRepeats() ? nowNanos : usedNanos;
+        return nowNanos - usedNanos > KEPT_UNUSED_NANOS;
+    }
+
+    private boolean isConnected() {
+        return !connections.isEmpty() || leaving.stream().anyMatch(FixConnection::isOpen);
     }
 
     boolean mayReserve(long nowNanos) {

@@ -22,14 +22,13 @@ import org.agrona.DirectBuffer;
  * sequence, so whatever is lost with this object is asked for again at the engine's next Logon, and nothing else is.
  */
 final class OrderFlow implements SessionListener {
-    /** Of requests beyond a gap, and likewise of those that have no outcome yet. */
-    private static final int MOST_KEPT = 4_096;
 
     private final FixConnection connection;
     private final Clearing clearing;
     private final LoginClaim claim;
     private final InboundNumbers inbound;
     private final RequestWriter writer;
+    private final RequestRoom room;
 
     // A request goes through these in turn.
     private final NavigableMap<Long, TraderRequest> held = new TreeMap<>();
@@ -52,11 +51,12 @@ final class OrderFlow implements SessionListener {
         this.claim = claim;
         this.inbound = inbound;
         writer = new RequestWriter(clearing.listings());
+        room = clearing.requestRoom();
     }
 
     void add(TraderRequest request) {
-        if (held.size() < MOST_KEPT || request.msgSeqNum <= inbound.received()) {
-            held.putIfAbsent(request.msgSeqNum, request);
+        if (held.size() < room.forOneConnection() || request.msgSeqNum <= inbound.received()) {
+            room.count(held.putIfAbsent(request.msgSeqNum, request) == null ? 1 : 0);
         } else {
             inbound.miss(request.msgSeqNum);
         }
@@ -78,7 +78,7 @@ final class OrderFlow implements SessionListener {
     }
 
     boolean isFull() {
-        return unsent.size() + unanswered.size() >= MOST_KEPT;
+        return unsent.size() + unanswered.size() >= room.forOneConnection();
     }
 
     /** The MsgSeqNum up to which nothing would have to be asked for again. */
@@ -113,6 +113,7 @@ final class OrderFlow implements SessionListener {
         if (session != null) {
             session.close();
         }
+        room.count(-(held.size() + unsent.size() + unanswered.size()));
         held.clear();
         unsent.clear();
         unanswered.clear();
@@ -125,6 +126,7 @@ final class OrderFlow implements SessionListener {
         }
         TraderRequest request = unanswered.remove();
         answered++;
+        room.count(-1);
         if (Envelope.templateId(response, offset) == RejectedDecoder.TEMPLATE_ID
                 && new RejectedDecoder()
                                 .wrapAndApplyHeader(response, offset, new MessageHeaderDecoder())

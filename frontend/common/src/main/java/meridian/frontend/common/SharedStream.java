@@ -57,6 +57,14 @@ public final class SharedStream {
         }
     }
 
+    /** Gives back the memory of a stream that has fallen quiet. What it held can be had from a replica. */
+    public void letGoIfQuiet(long venueNanos) {
+        if (venueNanos - newerSinceVenueNanos > 2 * RUN_NANOS && newer.length() > 0) {
+            older = new MessageRun();
+            newer = new MessageRun();
+        }
+    }
+
     /** Negative if it is not known. */
     public long lastNumber() {
         return lastNumber;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.OperatorClient;
 import meridian.operator.cluster.Await;
@@ -215,6 +216,25 @@ class FixOrdersTest {
             alice.send("35=D|34=2|43=Y|122=" + time(0) + "|11=a" + BUY);
             alice.send("35=1|34=6|112=end");
             alice.expect("11=a|150=8|103=8", "11=b|150=0", "11=c|150=4", "35=0|112=end");
+        }
+    }
+
+    @Test
+    void whatCannotBeHeldBeyondAGapIsAskedForAgain() throws Exception {
+        int lastHeld = 2 + 4_096;
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            IntStream.rangeClosed(3, lastHeld + 1).forEach(number -> alice.send("35=H|34=" + number + "|11=" + number));
+            alice.expect("35=2|7=2|16=2");
+            alice.send("35=4|34=2|43=Y|123=Y|36=3");
+            assertThat(Stream.generate(alice::next)
+                            .filter(message -> !"2".equals(message.get(7)))
+                            .findFirst()
+                            .orElseThrow())
+                    .containsAllEntriesOf(TradersEngine.parse("35=2|7=3|16=" + (lastHeld + 1)));
+            IntStream.rangeClosed(3, lastHeld + 1)
+                    .forEach(number -> alice.send("35=H|43=Y|122=" + time(-1) + "|34=" + number + "|11=" + number));
+            IntStream.rangeClosed(3, lastHeld + 1)
+                    .forEach(number -> assertThat(nextReport(alice)).containsEntry(11, Integer.toString(number)));
         }
     }
 
