@@ -12,7 +12,7 @@ import meridian.protocol.Quotes;
  * Finds and counts open orders: by their reference, by session and book, reduce-only ones by position, quotes, and icebergs.
  *
  * <p>Keeping an order in its session's ring costs several cache misses, and only a mass cancel needs the ring. So an account
- * has no such rings while its orders are {@link FewOrders few}. It then keeps them until it has no order at all.
+ * has such rings only if its orders are not {@link FewOrders few}, or it {@link SearchDebts searches them often}.
  */
 public final class OpenOrders {
     /** How many orders {@link #visit} passes over to find the place of one that has gone. */
@@ -24,6 +24,7 @@ public final class OpenOrders {
     private final OrderRings bySession;
     private final OrderRings reduceOnly;
     private final OrderRings quotesBySession;
+    private final SearchDebts debts;
     private final FewOrders few;
     private final Order threaded;
     private int count;
@@ -33,7 +34,8 @@ public final class OpenOrders {
     OpenOrders(Store store, Accounts accounts, Orders orders) {
         this.index = new OrderIndex(store, accounts);
         this.orders = orders;
-        this.few = new FewOrders(orders, index);
+        this.debts = new SearchDebts(store);
+        this.few = new FewOrders(orders, index, debts);
         this.threaded = new Order(orders);
         this.bySession = new OrderRings(orders, index, Order.OF_SESSION, true, false);
         this.reduceOnly = new OrderRings(orders, index, Order.OF_ITS_KIND, false, false);
@@ -70,8 +72,10 @@ public final class OpenOrders {
             addIceberg(ticket.instrument(), order.row());
         }
         count(ticket, 1);
-        if (ticket.account.openOrders() == FewOrders.MOST && !ticket.account.hasRings()) {
-            makeRings(ticket.account);
+        few.onNewOrder();
+        debts.onNewOrder(ticket.account);
+        if (ticket.account.hasRings() ? debts.canDoWithoutRings(ticket.account) : ticket.account.openOrders() == FewOrders.MOST) {
+            changeRings(ticket.account);
         }
     }
 
@@ -103,9 +107,6 @@ public final class OpenOrders {
             removeIceberg(ticket.instrument(), order.row());
         }
         count(ticket, -1);
-        if (ticket.account.openOrders() == 0) {
-            ticket.account.setHasRings(false);
-        }
     }
 
     /** Moves the cursor to the order, if it is open. */
@@ -127,10 +128,13 @@ public final class OpenOrders {
      */
     public int selectOfSession(
             Account account, int session, int instrument, long belowId, int limit, Selection selection) {
-        if (account.hasRings()) {
+        if (searchesByRings(account)) {
             return bySession.select(account, session, instrument, belowId, limit, selection);
         }
-        Numbers rows = few.oldestFirst(account, session, instrument, belowId);
+        Numbers rows = few.of(account, session, instrument, belowId);
+        if (rows.size > limit && selection != null) {
+            few.oldestFirst(rows);
+        }
         int selected = Math.min(limit, rows.size);
         for (int next = 0; next < selected && selection != null; next++) {
             selection.offer(rows.values[next]);
@@ -147,10 +151,10 @@ public final class OpenOrders {
      */
     public boolean visit(
             Account account, int session, int instrument, long afterId, int afterRow, IntPredicate visitor) {
-        if (account.hasRings()) {
+        if (searchesByRings(account)) {
             return bySession.visit(account, session, instrument, afterId, afterRow, visitor);
         }
-        Numbers rows = few.oldestFirst(account, session, instrument, Long.MAX_VALUE);
+        Numbers rows = few.oldestFirst(few.of(account, session, instrument, Long.MAX_VALUE));
         boolean wanted = true;
         for (int next = 0; next < rows.size && wanted; next++) {
             wanted = orders.rankOfId(rows.values[next]) <= Quotes.rank(afterId) || visitor.test(rows.values[next]);
@@ -160,7 +164,7 @@ public final class OpenOrders {
 
     /** The lowest ID above this one of a book on which the session may have orders, or 0 if there is surely none. A round begins with 0. */
     public int nextBook(Account account, int session, int instrument) {
-        return account.hasRings() ? instrument + 1 : few.nextBook(account, session, instrument);
+        return searchesByRings(account) ? instrument + 1 : few.nextBook(account, session, instrument);
     }
 
     /** @param selection null to count only */
@@ -184,12 +188,27 @@ public final class OpenOrders {
         }
     }
 
-    private void makeRings(Account account) {
-        Numbers rows = few.oldestFirst(account);
-        for (int next = 0; next < rows.size; next++) {
-            bySession.add(account, threaded.moveTo(rows.values[next]));
+    private boolean searchesByRings(Account account) {
+        if (account.hasRings()) {
+            debts.chargeSearch(account);
+        } else if (debts.needsRings(account)) {
+            changeRings(account);
         }
-        account.setHasRings(true);
+        return account.hasRings();
+    }
+
+    /** Makes them if the account has none, and otherwise drops them. */
+    private void changeRings(Account account) {
+        Numbers rows = few.oldestFirst(few.of(account));
+        for (int next = 0; next < rows.size; next++) {
+            threaded.moveTo(rows.values[next]);
+            if (account.hasRings()) {
+                bySession.remove(account, threaded); // It is the oldest, and so keeps no link back.
+            } else {
+                bySession.add(account, threaded);
+            }
+        }
+        account.setHasRings(!account.hasRings());
     }
 
     private void count(Ticket ticket, int change) {

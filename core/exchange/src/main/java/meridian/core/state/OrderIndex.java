@@ -12,6 +12,8 @@ import meridian.core.store.Store;
  * newest of each of its {@link OrderRings}. An entry also names its book, so a mass cancel need visit no other book's orders.
  */
 final class OrderIndex {
+    static final int ALL_BOOKS = 0;
+
     private static final int ORDER = 0;
     private static final int RING = 1;
 
@@ -68,9 +70,13 @@ final class OrderIndex {
         buckets.add(account.indexBlock(), Buckets.entry(key, instrument, to));
     }
 
-    /** Lists the account's orders on a range of books, in no order that may reach an output. It reads the whole table. */
-    void listOrders(Account account, int lowestBook, int highestBook, Numbers rows) {
-        buckets.list(account.indexBlock(), ORDER, lowestBook, highestBook, rows);
+    /** Lists the account's orders on one book or {@link #ALL_BOOKS}, in no order that may reach an output. It reads the whole table. */
+    void listOrders(Account account, int book, Numbers rows) {
+        if (book == ALL_BOOKS) {
+            buckets.list(account.indexBlock(), ORDER, 1, Instruments.MAX_ID, rows);
+        } else {
+            buckets.listWithId(account.indexBlock(), ORDER, book, rows);
+        }
     }
 
     private void count(Account account, int change) {

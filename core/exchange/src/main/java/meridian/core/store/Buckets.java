@@ -181,6 +181,26 @@ public final class Buckets extends Blocks {
         rows.size = size;
     }
 
+    /** The same for one ID. Few entries have it, so here a branch is the quicker. */
+    public void listWithId(long block, int kind, int id, Numbers rows) {
+        long mask = (2L * ID_ONES + 1) << ID_SHIFT;
+        long wanted = entry(key(0, kind), id, 0);
+        rows.clear();
+        for (int bucket = start(block); bucket < end(block); bucket += Words.PER_LINE) {
+            long[] slab = slabOrAbsent(bucket >>> BITS);
+            long start = offset(bucket);
+            long sum = Words.load(slab, start, 0) + Words.load(slab, start, SUM);
+            for (int word = 1; word <= SLOTS; word++) {
+                long entry = Words.load(slab, start, word);
+                sum += entry;
+                if ((entry & mask) == wanted) {
+                    rows.add(row(entry));
+                }
+            }
+            invariant(sum == 0, WHOLE);
+        }
+    }
+
     /** The lowest ID of one kind above this one, or 0. It reads the whole table. */
     public int nextId(long block, int kind, int id) {
         int base = kind << Layout.SHORT_ID_BITS;
