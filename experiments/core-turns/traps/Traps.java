@@ -15,7 +15,7 @@ public final class Traps {
     @SuppressWarnings("unchecked")
     public static void main(String[] arguments) throws Exception {
         Set<NodeRole> roles = Set.of(NodeRole.MATCHING);
-        System.out.println(WarmUp.run(roles, Roles.factories(roles), false, Duration.ofSeconds(60), soFar -> soFar.requests() > 1_000_000));
+        System.out.println(WarmUp.run(roles, Roles.factories(roles), false, Duration.ofSeconds(60), soFar -> soFar.requests() > 400_000));
         Supplier<long[]> turn = (Supplier<long[]>) Class.forName("Turn").getConstructor(Path.class).newInstance(Path.of(arguments[0]));
         try (RecordingStream events = new RecordingStream()) {
             events.enable("jdk.Deoptimization");

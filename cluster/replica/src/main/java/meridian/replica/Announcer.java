@@ -35,7 +35,6 @@ final class Announcer {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private long nextAliveNanos;
     private long nextGenesisNanos;
-    private long proceededAfter;
 
     Announcer(Node node, Ingress ingress) {
         this.node = node;
@@ -81,13 +80,9 @@ final class Announcer {
         send(genesis.encodedLength());
     }
 
-    /** At most once for each state that asks for it, so that these records cannot pile up while the sequence stands still. */
-    void proceedAfter(long sequence) {
-        if (sequence != proceededAfter && ingress.available()) {
-            proceededAfter = sequence;
-            send(new ProceedEncoder().wrapAndApplyHeader(buffer, 0, header).encodedLength());
-        }
-    }
+    void proceed() {
+ send(new ProceedEncoder().wrapAndApplyHeader(buffer, 0, header).encodedLength());
+}
 
     void fence(long firstDivergentSequence) {
         send(new FenceEncoder()

@@ -33,14 +33,15 @@ record CoreSummary(
         long heapNeededBytes,
         StorageView storage,
         boolean riskIsCurrent,
-        boolean wantsToProceed) {
+        boolean wantsToProceed,
+long lastOwnProceed) {
 
     /** The last change of the rules or of the cluster version. An older binary may be unable to start from before it. */
     long lastChange() {
         return Math.max(lastSwitch, version.changedAt());
     }
 
-    static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse) {
+    static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse, long lastOwnProceed) {
         ControlView control = core.control();
         return new CoreSummary(
                 core.sequence(),
@@ -63,6 +64,6 @@ record CoreSummary(
                 core.heapNeededBytes(),
                 control.storage(),
                 core.riskIsCurrent(),
-                core.wantsToProceed());
+                core.wantsToProceed(), lastOwnProceed);
     }
 }

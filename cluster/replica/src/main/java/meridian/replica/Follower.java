@@ -1,5 +1,7 @@
 package meridian.replica;
 
+import meridian.protocol.sbe.ProceedDecoder;
+import meridian.protocol.Envelope;
 import java.util.HashSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +62,7 @@ final class Follower implements RecordHandler {
     private long runningSeconds;
     private long bytesHandedOver;
     private int markerProposer;
+    private long lastOwnProceed;
     private CoreSummary summary;
     private long summarisedNanos;
 
@@ -95,7 +98,7 @@ final class Follower implements RecordHandler {
         this.savesMarkerOf = savesMarkerOf;
 
         foresight = new Foresight(core, this);
-        summary = CoreSummary.of(core, nodeId, 0, 0, core.control().rulesInUse());
+        summary = CoreSummary.of(core, nodeId, 0, 0, core.control().rulesInUse(), 0);
         publishing = new Publishing(core, start, summary, batches, output);
         accessWarnings = new AccessWarnings(
                 core,
@@ -238,7 +241,9 @@ final class Follower implements RecordHandler {
                     writerId == nodeId ? Echo.Announcement.in(timeNanos, payload, offset, length) : null;
             if (own != null) {
                 announcement = own;
-            }
+            } else if (writerId == nodeId && length >= Envelope.HEADER_BYTES && Envelope.templateId(payload, offset) == ProceedDecoder.TEMPLATE_ID) {
+ lastOwnProceed = sequence;
+}
         }
         if (core.control().witnessesJustChanged()) {
             gate.witnessesChanged(sequence, core.control().witnesses());
@@ -270,7 +275,7 @@ final class Follower implements RecordHandler {
         boolean switched =
                 !summary.started() || summary.lastSwitch() != core.control().lastSwitchSequence();
         int rulesInUse = switched ? core.control().rulesInUse() : summary.rulesInUse();
-        summary = CoreSummary.of(core, nodeId, requests, markerProposer, rulesInUse);
+        summary = CoreSummary.of(core, nodeId, requests, markerProposer, rulesInUse, lastOwnProceed);
     }
 
     /** While this holds, the core's thread must leave the core alone. */

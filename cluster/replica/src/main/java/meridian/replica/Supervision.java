@@ -28,6 +28,7 @@ final class Supervision {
     private final LaterSnapshot laterSnapshot;
     private final FinalVersionWatch finalVersion;
     private final TwinWatch twinWatch; // One for each core, since a replay meets this node's earlier lives again.
+    private final ProceedPace proceedPace = new ProceedPace();
     private long nextUpkeepNanos;
 
     Supervision(
@@ -97,8 +98,8 @@ final class Supervision {
         parts.storage.update(follower, agreement.progress().current(nowNanos));
         if (follower.summary().wantsToProceed()
                 && agreement.isWitness()
-                && agreement.progress().current(nowNanos)) {
-            parts.announcer.proceedAfter(follower.summary().sequence());
+                && agreement.progress().current(nowNanos) && proceedPace.asks(nowNanos, follower.summary().sequence(), follower.summary().lastOwnProceed())) {
+            parts.announcer.proceed();
         }
         lookForTwin();
         finalVersion.poll(follower);

@@ -1,5 +1,6 @@
 package meridian.operator.warmup;
 
+import meridian.protocol.sbe.StartAuctionEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.core.Core;
@@ -38,6 +39,7 @@ final class ScratchMarket {
     private static final int BOOKS_WITH_ONE_FEED = INSTRUMENTS / 2;
     private static final int UNREACHED_RATE = 1_000_000;
 
+    private static final int ROUNDS_PER_AUCTION = 40;
     private static final int GAMBLERS = 32;
     private static final long STAKE = 2 * LOT * MID;
     /** Indexes swing by this many steps of 2% to either side, which is more than a margin. */
@@ -118,6 +120,14 @@ final class ScratchMarket {
         sequence.append(RecordKind.SERVICE, WITNESSES[0], message);
     }
 
+    /** Two of the busier books are in an auction for half of the time. */
+    void holdAuctions(Sequence sequence) {
+        if (rounds % ROUNDS_PER_AUCTION == FEEDS + 1) {
+            message.begin(new StartAuctionEncoder()).millis(1_000).books(0, (short) (1 << 3 | 1 << 4));
+            operate(sequence);
+        }
+    }
+
     /** One perpetual in two swings, so that orders lapse and accounts fail as they do in a crash. */
     private long index(int instrumentId) {
         int steps = Math.abs((rounds + SWING_STEPS) % (4 * SWING_STEPS) - 2 * SWING_STEPS) - SWING_STEPS;
@@ -163,7 +173,7 @@ final class ScratchMarket {
                 .maxOpenInterest(1_000_000_000)
                 .feeds(0, id <= BOOKS_WITH_ONE_FEED ? FIRST_FEED : 0)
                 .allowFewerFeeds(Flag.Yes)
-                .impactNotional(30 * LOT * MID);
+                .impactNotional((id % 8 == 2 ? 30_000 : 30) * LOT * MID);
         operate(sequence);
     }
 

@@ -1,5 +1,6 @@
 package meridian.operator.warmup;
 
+import meridian.protocol.sbe.ShedEncoder;
 import static meridian.operator.warmup.ScratchMarket.LOT;
 import static meridian.operator.warmup.ScratchMarket.MID;
 import static meridian.operator.warmup.ScratchMarket.TICK;
@@ -30,6 +31,7 @@ import org.agrona.collections.LongArrayList;
  */
 final class ScratchTrader {
     private static final int LEVELS = 200;
+    private static final short QUOTED = 2;
 
     private final SplittableRandom random;
     private final LongArrayList orderRefs = new LongArrayList();
@@ -73,10 +75,38 @@ final class ScratchTrader {
         orderRefs.addLong(clientOrderId);
     }
 
+    private void extend(Message request, long clientOrderId) {
+        long before = orderRefs.getLong(orderRefs.size() - 1);
+        rest(request, clientOrderId);
+        ExtendedOrderEncoder order = request.widen(new ExtendedOrderEncoder());
+        if (!oneIn(4)) {
+            order.triggerKind(oneIn(2) ? TriggerKind.Stop : TriggerKind.TakeProfit)
+                    .triggerSource(oneIn(2) ? TriggerSource.Mark : TriggerSource.LastTrade)
+                    .triggerPrice(MID + TICK * random.nextInt(-3, 4))
+                    .pairedWith(oneIn(8) ? before : 0)
+                    .reduceOnly(oneIn(8) ? Flag.Yes : Flag.No);
+            if (oneIn(3)) {
+                order.orderType(OrderType.Market).timeInForce(TimeInForce.ImmediateOrCancel).price(0);
+            }
+        }
+        if (oneIn(3)) {
+            order.tag(Long.toString(random.nextLong()));
+        }
+    }
+
+    private void quote(Message request) {
+        MassQuoteEncoder quote = request.begin(new MassQuoteEncoder()).instrumentId(anyInstrument()).bids(QUOTED).asks(QUOTED);
+        long spread = TICK * random.nextInt(1, 8);
+        for (int entry = 0; entry < 2 * QUOTED; entry++) {
+            long distance = spread + entry % QUOTED * TICK;
+            quote.entries(2 * entry, entry < QUOTED ? MID - distance : MID + distance).entries(2 * entry + 1, lots(20));
+        }
+    }
+
     private void take(Message request) {
         Side side = sideOf(random.nextInt(2));
         long reach = TICK * random.nextInt(-LEVELS / 4, oneIn(2) ? LEVELS : 2);
-        NewOrderEncoder order = limit(request, side, side == Side.Buy ? MID + reach : MID - reach, lots(30))
+        NewOrderEncoder order = limit(request, side, side == Side.Buy ? MID + reach : MID - reach, lots(oneIn(100) ? 1_000 : 30))
                 .selfTradeRule(SelfTradeRule.get((short) random.nextInt(3)))
                 .timeInForce(TimeInForce.get((short) random.nextInt(1, 5)));
         if (oneIn(4)) {
@@ -133,13 +163,14 @@ final class ScratchTrader {
 
     private void err(Message request) {
         NewOrderEncoder order = limit(request, Side.Buy, MID, LOT);
-        switch (random.nextInt(7)) {
+        switch (random.nextInt(8)) {
             case 0 -> order.price(MID + 1);
             case 1 -> order.quantity(LOT + 1);
             case 2 -> order.instrumentId((short) 0);
             case 3 -> order.side(Side.NULL_VAL);
             case 4 -> order.price(2 * MID);
             case 5 -> order.deadline(1);
+            case 6 -> request.begin(new ShedEncoder());
             default -> request.begin(new ReplaceOrderEncoder()).deadline(1);
         }
     }

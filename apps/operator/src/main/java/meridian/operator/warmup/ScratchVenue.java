@@ -1,5 +1,6 @@
 package meridian.operator.warmup;
 
+import meridian.protocol.sbe.ProceedEncoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -104,6 +105,7 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
             if (open) {
                 market.moveIndexes(this, venueNanos);
                 market.gamble(this, core);
+ market.holdAuctions(this);
                 freezeNowAndThen();
             }
         }
@@ -113,6 +115,10 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
             int first = random.nextInt(4) == 0 ? ScratchMarket.TRADERS - MAKERS : ScratchClients.SESSIONS;
             trade(random.nextInt(first, ScratchMarket.TRADERS));
         }
+        if (core.wantsToProceed()) {
+ message.begin(new ProceedEncoder());
+ append(RecordKind.SERVICE, node.config().id(), message);
+}
         if (block.count() > 0) {
             commit();
         }
