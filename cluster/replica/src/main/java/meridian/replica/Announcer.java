@@ -81,8 +81,8 @@ final class Announcer {
     }
 
     void proceed() {
- send(new ProceedEncoder().wrapAndApplyHeader(buffer, 0, header).encodedLength());
-}
+        send(new ProceedEncoder().wrapAndApplyHeader(buffer, 0, header).encodedLength());
+    }
 
     void fence(long firstDivergentSequence) {
         send(new FenceEncoder()

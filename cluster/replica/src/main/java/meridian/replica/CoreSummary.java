@@ -34,14 +34,15 @@ record CoreSummary(
         StorageView storage,
         boolean riskIsCurrent,
         boolean wantsToProceed,
-long lastOwnProceed) {
+        long lastOwnProceed) {
 
     /** The last change of the rules or of the cluster version. An older binary may be unable to start from before it. */
     long lastChange() {
         return Math.max(lastSwitch, version.changedAt());
     }
 
-    static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse, long lastOwnProceed) {
+    static CoreSummary of(
+            Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse, long lastOwnProceed) {
         ControlView control = core.control();
         return new CoreSummary(
                 core.sequence(),
@@ -64,6 +65,7 @@ long lastOwnProceed) {
                 core.heapNeededBytes(),
                 control.storage(),
                 core.riskIsCurrent(),
-                core.wantsToProceed(), lastOwnProceed);
+                core.wantsToProceed(),
+                lastOwnProceed);
     }
 }

@@ -1,7 +1,5 @@
 package meridian.replica;
 
-import meridian.protocol.sbe.ProceedDecoder;
-import meridian.protocol.Envelope;
 import java.util.HashSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -10,8 +8,10 @@ import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
 import meridian.core.UnknownVersionException;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ProceedDecoder;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.host.Standing;
@@ -53,6 +53,7 @@ final class Follower implements RecordHandler {
     private boolean atMarker;
     private boolean mayCutShort;
     private boolean cutShort;
+    private boolean filledItsBatch;
     private long requests;
     private Batch batch;
     /** The last whole record. A core that has thrown may name the next, and may be too damaged to be asked. */
@@ -140,8 +141,14 @@ final class Follower implements RecordHandler {
             return false;
         }
         runningSeconds = core.control().storage().runningSeconds();
+        filledItsBatch = !stops && core.sequence() - before == HandOver.RECORDS_PER_SLOT;
         handOver(stops);
         return true;
+    }
+
+    /** Whether the batch that was handed over last is likely to be followed by another at once. */
+    boolean filledItsBatch() {
+        return filledItsBatch;
     }
 
     private void decideRecords() {
@@ -241,9 +248,11 @@ final class Follower implements RecordHandler {
                     writerId == nodeId ? Echo.Announcement.in(timeNanos, payload, offset, length) : null;
             if (own != null) {
                 announcement = own;
-            } else if (writerId == nodeId && length >= Envelope.HEADER_BYTES && Envelope.templateId(payload, offset) == ProceedDecoder.TEMPLATE_ID) {
- lastOwnProceed = sequence;
-}
+            } else if (writerId == nodeId
+                    && length >= Envelope.HEADER_BYTES
+                    && Envelope.templateId(payload, offset) == ProceedDecoder.TEMPLATE_ID) {
+                lastOwnProceed = sequence;
+            }
         }
         if (core.control().witnessesJustChanged()) {
             gate.witnessesChanged(sequence, core.control().witnesses());

@@ -20,7 +20,8 @@ final class ProceedPace {
      * @param lastOwn that of this node's last {@code Proceed}
      */
     boolean asks(long nowNanos, long applied, long lastOwn) {
-        boolean asks = applied != askedAfter && (lastOwn > askedAfter || Math.abs(nowNanos - askedNanos) >= LONGEST_WAIT_NANOS);
+        boolean asks = applied != askedAfter
+                && (lastOwn > askedAfter || Math.abs(nowNanos - askedNanos) >= LONGEST_WAIT_NANOS);
         if (asks) {
             askedAfter = applied;
             askedNanos = nowNanos;

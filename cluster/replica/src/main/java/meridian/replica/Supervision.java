@@ -98,7 +98,11 @@ final class Supervision {
         parts.storage.update(follower, agreement.progress().current(nowNanos));
         if (follower.summary().wantsToProceed()
                 && agreement.isWitness()
-                && agreement.progress().current(nowNanos) && proceedPace.asks(nowNanos, follower.summary().sequence(), follower.summary().lastOwnProceed())) {
+                && agreement.progress().current(nowNanos)
+                && proceedPace.asks(
+                        nowNanos,
+                        follower.summary().sequence(),
+                        follower.summary().lastOwnProceed())) {
             parts.announcer.proceed();
         }
         lookForTwin();

@@ -65,7 +65,7 @@ class AuctionsTest {
             for (int placed = 0; placed < 4; placed++) {
                 int bid = random.nextInt(10);
                 int ask = random.nextInt(10);
-                long quantity = 2 + random.nextInt(5);
+                long quantity = 2L + random.nextInt(5);
                 buyer.buys(quantity).at(95 + bid);
                 bob.on(PERPETUAL).sells(9 - quantity).showing(1).at(95 + ask);
                 IntStream.rangeClosed(0, bid).forEach(price -> wanted[price] += quantity);

@@ -46,6 +46,21 @@ class FrozenStateTest {
         }
     }
 
+    @Test
+    void anAccountMayBeOpenedInAGapBetweenIdsDuringTheCopy() throws IOException {
+        Crowd crowd = new Crowd(1);
+        crowd.open(900_000, 1);
+        byte[] expected = Cores.snapshot(crowd.core);
+
+        try (FrozenState frozen = crowd.core.freeze()) {
+            crowd.open(500_000, 1);
+
+            ByteArrayOutputStream written = new ByteArrayOutputStream();
+            frozen.writeSnapshot(written);
+            assertThat(written.toByteArray()).isEqualTo(expected);
+        }
+    }
+
     /** The tables span many slabs, IDs leave slabs out, and rows have been freed and used again. */
     @Test
     void aCopyOfALargeStateGivesTheSameSnapshot() throws IOException {

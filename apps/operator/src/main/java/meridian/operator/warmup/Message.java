@@ -15,8 +15,9 @@ final class Message {
     private int length;
 
     <E extends MessageEncoderFlyweight> E begin(E encoder) {
-length = 0;
-return widen(encoder);
+        length = Envelope.HEADER_BYTES + encoder.sbeBlockLength();
+        buffer.setMemory(0, length, (byte) 0);
+        return Envelope.begin(encoder, header, buffer, 0);
     }
 
     /** Makes it a longer message that begins alike. */
@@ -24,14 +25,6 @@ return widen(encoder);
         int shorter = length;
         length = Envelope.HEADER_BYTES + encoder.sbeBlockLength();
         buffer.setMemory(shorter, length - shorter, (byte) 0);
-        return Envelope.begin(encoder, header, buffer, 0);
-    }
-
-    /** Keeps the fields that are there, for a message that begins with the same. */
-    <E extends MessageEncoderFlyweight> E widen(E encoder) {
-        int before = length;
-        length = Envelope.HEADER_BYTES + encoder.sbeBlockLength();
-        buffer.setMemory(before, length - before, (byte) 0);
         return Envelope.begin(encoder, header, buffer, 0);
     }
 

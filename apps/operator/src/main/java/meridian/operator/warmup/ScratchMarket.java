@@ -1,6 +1,5 @@
 package meridian.operator.warmup;
 
-import meridian.protocol.sbe.StartAuctionEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.core.Core;
@@ -17,6 +16,7 @@ import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.version.KnownVersions;
 
 /** What is listed on the scratch venue, and who trades there. */

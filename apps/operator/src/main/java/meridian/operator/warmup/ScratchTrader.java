@@ -1,6 +1,5 @@
 package meridian.operator.warmup;
 
-import meridian.protocol.sbe.ShedEncoder;
 import static meridian.operator.warmup.ScratchMarket.LOT;
 import static meridian.operator.warmup.ScratchMarket.MID;
 import static meridian.operator.warmup.ScratchMarket.TICK;
@@ -19,6 +18,7 @@ import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.SetProtectionEncoder;
+import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TriggerKind;
@@ -42,7 +42,7 @@ final class ScratchTrader {
 
     void writeRequest(Message request, long clientOrderId, long nowNanos) {
         int percentile = random.nextInt(100);
-        if (oneIn(50)) {
+        if (oneIn(20)) {
             useRarerTerms(request, clientOrderId, nowNanos);
         } else if (percentile < 46 || orderRefs.isEmpty()) {
             rest(request, clientOrderId);
@@ -75,38 +75,11 @@ final class ScratchTrader {
         orderRefs.addLong(clientOrderId);
     }
 
-    private void extend(Message request, long clientOrderId) {
-        long before = orderRefs.getLong(orderRefs.size() - 1);
-        rest(request, clientOrderId);
-        ExtendedOrderEncoder order = request.widen(new ExtendedOrderEncoder());
-        if (!oneIn(4)) {
-            order.triggerKind(oneIn(2) ? TriggerKind.Stop : TriggerKind.TakeProfit)
-                    .triggerSource(oneIn(2) ? TriggerSource.Mark : TriggerSource.LastTrade)
-                    .triggerPrice(MID + TICK * random.nextInt(-3, 4))
-                    .pairedWith(oneIn(8) ? before : 0)
-                    .reduceOnly(oneIn(8) ? Flag.Yes : Flag.No);
-            if (oneIn(3)) {
-                order.orderType(OrderType.Market).timeInForce(TimeInForce.ImmediateOrCancel).price(0);
-            }
-        }
-        if (oneIn(3)) {
-            order.tag(Long.toString(random.nextLong()));
-        }
-    }
-
-    private void quote(Message request) {
-        MassQuoteEncoder quote = request.begin(new MassQuoteEncoder()).instrumentId(anyInstrument()).bids(QUOTED).asks(QUOTED);
-        long spread = TICK * random.nextInt(1, 8);
-        for (int entry = 0; entry < 2 * QUOTED; entry++) {
-            long distance = spread + entry % QUOTED * TICK;
-            quote.entries(2 * entry, entry < QUOTED ? MID - distance : MID + distance).entries(2 * entry + 1, lots(20));
-        }
-    }
-
     private void take(Message request) {
         Side side = sideOf(random.nextInt(2));
         long reach = TICK * random.nextInt(-LEVELS / 4, oneIn(2) ? LEVELS : 2);
-        NewOrderEncoder order = limit(request, side, side == Side.Buy ? MID + reach : MID - reach, lots(oneIn(100) ? 1_000 : 30))
+        NewOrderEncoder order = limit(
+                        request, side, side == Side.Buy ? MID + reach : MID - reach, lots(oneIn(100) ? 1_000 : 30))
                 .selfTradeRule(SelfTradeRule.get((short) random.nextInt(3)))
                 .timeInForce(TimeInForce.get((short) random.nextInt(1, 5)));
         if (oneIn(4)) {
@@ -121,7 +94,7 @@ final class ScratchTrader {
 
     /** Or the first stop, tag or quote would discard the compiled core, in every replica at the same moment. */
     private void useRarerTerms(Message request, long clientOrderId, long nowNanos) {
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(20)) {
             case 0 -> quote(request);
             case 1 ->
                 request.begin(new SetProtectionEncoder()).windowMillis(100).maxFills(3);
@@ -140,10 +113,17 @@ final class ScratchTrader {
         if (oneIn(3)) {
             order.expiresAt(nowNanos + TimeUnit.MILLISECONDS.toNanos(random.nextInt(1_000)));
         }
-        if (oneIn(2)) {
+        if (!oneIn(4)) {
             order.triggerKind(oneIn(2) ? TriggerKind.Stop : TriggerKind.TakeProfit)
                     .triggerSource(oneIn(2) ? TriggerSource.Mark : TriggerSource.LastTrade)
-                    .triggerPrice(priceOf(random.nextInt(2 * LEVELS)));
+                    .triggerPrice(MID + TICK * random.nextInt(-3, 4)) // Near enough to be released.
+                    .pairedWith(oneIn(8) ? clientOrderId - 2 : 0)
+                    .reduceOnly(oneIn(8) ? Flag.Yes : Flag.No);
+            if (oneIn(3)) {
+                order.orderType(OrderType.Market)
+                        .timeInForce(TimeInForce.ImmediateOrCancel)
+                        .price(0);
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package meridian.operator.warmup;
 
-import meridian.protocol.sbe.ProceedEncoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -25,6 +24,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.links.IntakeStatusEncoder;
 import meridian.protocol.links.SubmitDecoder;
 import meridian.protocol.sbe.LoginEncoder;
+import meridian.protocol.sbe.ProceedEncoder;
 import meridian.protocol.soup.OrderEntry;
 import meridian.replica.CoreOutput;
 import meridian.stream.block.Block;
@@ -105,7 +105,7 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
             if (open) {
                 market.moveIndexes(this, venueNanos);
                 market.gamble(this, core);
- market.holdAuctions(this);
+                market.holdAuctions(this);
                 freezeNowAndThen();
             }
         }
@@ -116,9 +116,9 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
             trade(random.nextInt(first, ScratchMarket.TRADERS));
         }
         if (core.wantsToProceed()) {
- message.begin(new ProceedEncoder());
- append(RecordKind.SERVICE, node.config().id(), message);
-}
+            message.begin(new ProceedEncoder());
+            append(RecordKind.SERVICE, node.config().id(), message);
+        }
         if (block.count() > 0) {
             commit();
         }

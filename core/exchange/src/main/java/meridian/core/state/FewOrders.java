@@ -19,7 +19,8 @@ final class FewOrders {
     private final Numbers rows = new Numbers(MOST);
     private final OldestFirst heap = new OldestFirst();
 
-    // A round through a session's books takes one search. Its orders are chained by book, and some may have ended since.
+    // A round through a session's books takes one search. Its orders are chained by book, and some may have ended
+    // since.
     private final BitSet books = new BitSet(Instruments.MAX_ID + 1);
     private final int[] firstOfBook = new int[Instruments.MAX_ID + 1];
     private final int[] nextOfBook = new int[MOST];
@@ -46,7 +47,9 @@ final class FewOrders {
     Numbers of(Account account, int session, int instrument, long belowId) {
         if (session == sessionOfRound) {
             rows.clear();
-            for (int place = books.get(instrument) ? firstOfBook[instrument] : END; place != END; place = nextOfBook[place]) {
+            for (int place = books.get(instrument) ? firstOfBook[instrument] : END;
+                    place != END;
+                    place = nextOfBook[place]) {
                 rows.add(ofRound.values[place]);
             }
         } else {

@@ -74,7 +74,9 @@ public final class OpenOrders {
         count(ticket, 1);
         few.onNewOrder();
         debts.onNewOrder(ticket.account);
-        if (ticket.account.hasRings() ? debts.canDoWithoutRings(ticket.account) : ticket.account.openOrders() == FewOrders.MOST) {
+        if (ticket.account.hasRings()
+                ? debts.canDoWithoutRings(ticket.account)
+                : ticket.account.openOrders() == FewOrders.MOST) {
             changeRings(ticket.account);
         }
     }

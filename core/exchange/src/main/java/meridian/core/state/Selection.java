@@ -2,7 +2,6 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
-import java.util.Arrays;
 import java.util.function.Predicate;
 import meridian.core.store.Numbers;
 import meridian.protocol.Quotes;

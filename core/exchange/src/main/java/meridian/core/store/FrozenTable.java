@@ -82,7 +82,15 @@ public final class FrozenTable implements Records, AutoCloseable {
         }
         originals = null;
         if (undoLog != null) {
-            undoLog.undoAll((word, value) -> slabs[word / Slabs.WORDS].put(word % Slabs.WORDS, value));
+            undoLog.undoAll(this::undo);
+        }
+    }
+
+    /** A slab that has since been made in a gap between IDs is no part of the copy. */
+    private void undo(int word, long value) {
+        LongBuffer slab = slabs[word / Slabs.WORDS];
+        if (slab != null) {
+            slab.put(word % Slabs.WORDS, value);
         }
     }
 
