@@ -68,10 +68,23 @@ class StandbyLag {
                     "In %d samples the standby was behind by %d ms at the median, %d ms at p99 and %d ms at worst.%n",
                     lags.size(), lags.get(lags.size() / 2), lags.get(lags.size() * 99 / 100), worst);
 
-            assertThat(bench.exitValue()).as("the benchmark's exit status").isZero();
+            if (move == null) {
+                assertThat(bench.exitValue()).as("the benchmark's exit status").isZero();
+            } else {
+                requirePassApartFromTheMovesOwnSession(Files.readString(log));
+            }
             assertThat(move != null).as("the venue has moved").isEqualTo(MOVE_AT > 0);
             assertThat(worst).isLessThan(1_000);
         }
+    }
+
+    /** The benchmark has no recording of that session, so its checker reports the first request and the first response. */
+    private static void requirePassApartFromTheMovesOwnSession(String report) {
+        assertThat(report)
+                .containsPattern("Violations +MISSING_RESPONSE 1, REQUEST_INVENTED 1\\n")
+                .containsPattern(" 0 unanswered, .* worst wait 1?\\d{1,3} ms");
+        assertThat(report.lines().filter(line -> line.startsWith("VIOLATION")))
+                .allMatch(line -> line.contains(" 1 of session " + OWN_OPERATOR + ","));
     }
 
     private static Process bench(Path clusterFile, Path log) throws IOException {

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -27,8 +26,6 @@ import meridian.client.SessionException;
 import meridian.client.TraderClient;
 import meridian.operator.RecordedTraders.Trader;
 import meridian.operator.cluster.Await;
-import meridian.operator.cluster.Cluster;
-import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalProcess;
 import meridian.operator.venue.ExampleVenue;
@@ -101,10 +98,7 @@ class StandbyTest {
         sites.startUntilReady(EAST);
         ExampleVenue.seed(sites.at(EAST).venue());
         traders = new RecordedTraders(sites.at(EAST), PAIRS);
-        Files.copy(
-                sites.at(EAST).passwords().file(),
-                sites.at(WEST).passwords().file(),
-                StandardCopyOption.REPLACE_EXISTING);
+        sites.sharePasswords();
         trading = traders.trade(RATE);
     }
 
@@ -118,9 +112,9 @@ class StandbyTest {
     void aStandbyJoinsAVenueThatTradesAndTakesNoSessions() {
         sites.startUntilReady(WEST);
 
-        assertThat(status("west-frontend-1").number("standby")).isOne();
-        assertThat(status("west-frontend-1").number("sessions")).isZero();
-        assertThat(status("east-frontend-1").number("standby")).isZero();
+        assertThat(sites.status("west-frontend-1").number("standby")).isOne();
+        assertThat(sites.status("west-frontend-1").number("sessions")).isZero();
+        assertThat(sites.status("east-frontend-1").number("standby")).isZero();
         assertThat(refusalOf(PROMOTE.formatted(WEST))).contains("still leads");
         assertThat(refusalOf(PROMOTE.formatted("north"))).contains("its sites are east and west");
     }
@@ -128,7 +122,7 @@ class StandbyTest {
     @Test
     @Order(2)
     void aPlannedMoveThereAndBackLosesNothing() {
-        String timeline = status("east-relay-1").text("timeline");
+        String timeline = sites.status("east-relay-1").text("timeline");
         tradeForSeconds(TIMED ? 20 : 1);
         traders.longestWait();
         traders.all.forEach(trader -> trader.failures.removeIf(RejectedException.class::isInstance));
@@ -146,7 +140,7 @@ class StandbyTest {
             report("Its longest wait was", traders.longestWait(), Duration.ofSeconds(2));
         }
 
-        assertThat(status("east-relay-1").text("timeline")).isEqualTo(timeline);
+        assertThat(sites.status("east-relay-1").text("timeline")).isEqualTo(timeline);
         for (Trader trader : traders.all) {
             assertThat(trader.failures).allMatch(failure -> !TIMED && failure instanceof RejectedException);
             List<Long> numbers = trader.responses.stream().map(Response::number).toList();
@@ -197,7 +191,7 @@ class StandbyTest {
     @Test
     @Order(4)
     void theOldSiteStopsWhenItHearsOfThatEvenIfItHasBegunATimelineOfItsOwn() {
-        String promoted = status("west-relay-1").text("timeline");
+        String promoted = sites.status("west-relay-1").text("timeline");
         sites.startUntilReady(EAST);
 
         sites.link.mend();
@@ -210,10 +204,10 @@ class StandbyTest {
         Await.until(
                 "east to follow",
                 PATIENCE,
-                () -> Await.unless(status("east-relay-1").text("timeline").equals(promoted), "it does not"));
+                () -> Await.unless(sites.status("east-relay-1").text("timeline").equals(promoted), "it does not"));
         sites.startUntilReady(EAST);
-        assertThat(status("west-relay-1").text("timeline")).isEqualTo(promoted);
-        assertThat(status("west-relay-1").number("stream_abandoned")).isZero();
+        assertThat(sites.status("west-relay-1").text("timeline")).isEqualTo(promoted);
+        assertThat(sites.status("west-relay-1").number("stream_abandoned")).isZero();
         sites.succeed(WEST, "hashes");
     }
 
@@ -276,8 +270,8 @@ class StandbyTest {
                     name,
                     PATIENCE,
                     () -> Await.unless(
-                            status(name).answered()
-                                    && !status(name).texts("not_ready").contains("starting"),
+                            sites.status(name).answered()
+                                    && !sites.status(name).texts("not_ready").contains("starting"),
                             "it is starting"));
         }
 
@@ -322,13 +316,8 @@ class StandbyTest {
     private long sessionsAt(String site) {
         return sites.nodesOf(site).stream()
                 .filter(node -> node.has(NodeRole.ORDERS))
-                .mapToLong(node -> status(node.name()).number("sessions"))
+                .mapToLong(node -> sites.status(node.name()).number("sessions"))
                 .sum();
-    }
-
-    private NodeStatus status(String name) {
-        Cluster cluster = sites.at(WEST).cluster();
-        return cluster.status(cluster.node(name));
     }
 
     private String refusalOf(String command) {

@@ -1,7 +1,9 @@
 package meridian.operator;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -9,14 +11,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.keys.KeyMaker;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.config.DatabaseFile;
 import meridian.protocol.Credential;
 
 /**
@@ -41,12 +48,17 @@ final class TwoSites implements AutoCloseable {
         ClusterConfig plan = layout.operatorCredential(HexFormat.of().formatHex(Credential.slowOf(password)))
                 .build()
                 .withId(ClusterId.random());
+        if (plan.keys().isPresent()) {
+            // From anywhere else, a node has both of its addresses.
+            KeyMaker.makeMissing(seenFrom("elsewhere", plan, layout.directory()), List.of(AdminClient.operatorName()));
+        }
         for (String site : List.of(EAST, WEST)) {
-            List<NodeConfig> nodes = Stream.of(EAST, WEST)
-                    .flatMap(each -> plan.nodes().stream().map(node -> place(node, each, site, layout.directory())))
-                    .toList();
+
             Path directory = layout.directory().resolve(site);
-            LocalCluster.adopt(directory, plan.withNodes(nodes));
+            LocalCluster.adopt(directory, seenFrom(site, plan, layout.directory()));
+            Files.writeString(
+                    DatabaseFile.beside(directory.resolve(LocalCluster.CLUSTER_FILE)),
+                    "file = \"" + site + "-history-1/history.db\"\n");
             sites.put(site, LocalCluster.attach(directory, node -> launch));
             at(site).passwords().put(Passwords.FIRST_OPERATOR, password);
             plan.nodes().stream()
@@ -54,6 +66,12 @@ final class TwoSites implements AutoCloseable {
                     .forEach(address -> link.forward(HOSTS_FROM_AFAR.get(site), HOSTS.get(site), address.getPort()));
         }
         ClusterId.markFounder(nodesOf(EAST).get(0).directory(), plan.id());
+    }
+
+    private static ClusterConfig seenFrom(String site, ClusterConfig plan, Path directory) {
+        return plan.withNodes(Stream.of(EAST, WEST)
+                .flatMap(each -> plan.nodes().stream().map(node -> place(node, each, site, directory)))
+                .toList());
     }
 
     private static NodeConfig place(NodeConfig node, String site, String seenFrom, Path directory) {
@@ -109,6 +127,16 @@ final class TwoSites implements AutoCloseable {
                 .toList();
         processes.forEach(process -> process.handle().ifPresent(signal));
         processes.forEach(await);
+    }
+
+    NodeStatus status(String name) {
+        Cluster cluster = at(WEST).cluster();
+        return cluster.status(cluster.node(name));
+    }
+
+    /** Gives west the passwords of the sessions that have been opened at east. */
+    void sharePasswords() throws IOException {
+        Files.copy(at(EAST).passwords().file(), at(WEST).passwords().file(), StandardCopyOption.REPLACE_EXISTING);
     }
 
     /** Gives a command at that site. */

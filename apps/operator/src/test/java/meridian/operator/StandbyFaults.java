@@ -1,0 +1,141 @@
+package meridian.operator;
+
+import static meridian.operator.TwoSites.EAST;
+import static meridian.operator.TwoSites.PATIENCE;
+import static meridian.operator.TwoSites.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
+import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rarer things that can happen to two sites, with keys and an SQL history. testing/standby/faults runs it, and no build does. */
+class StandbyFaults {
+    private TwoSites sites;
+    private RecordedTraders traders;
+
+    @Test
+    @Timeout(value = 30, unit = TimeUnit.MINUTES)
+    void theVenueOutlastsThem(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        ClusterLayout layout = Layout.COMPACT
+                .withTwoFrontEnds(directory)
+                .nodes(NodeRole.HISTORY, 1)
+                .withKeys()
+                .set(Setting.SEGMENT_MB, 1)
+                .set(Setting.INITIAL_RETENTION_S, 1)
+                .set(Setting.RETAIN_MESSAGES, 10_000)
+                .set(Setting.SNAPSHOT_EVERY_MESSAGES, 4_000);
+        sites = new TwoSites(layout, Duration.ofMillis(80), Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"));
+        try {
+            sites.startUntilReady(EAST);
+            ExampleVenue.seed(sites.at(EAST).venue());
+            traders = new RecordedTraders(sites.at(EAST), 1);
+            sites.sharePasswords();
+            ScheduledFuture<?> trading = traders.trade(500);
+
+            theStandbyJoinsAfterHistoryHasBeenDropped();
+            tradingGoesOnWhileItIsFrozenOrCutOff();
+            trading.cancel(false);
+            aSiteIsLostInTheMiddleOfAMove(WEST, EAST);
+            aSiteIsLostInTheMiddleOfAMove(EAST, WEST);
+            aSequencerOfTheSecondSiteLosesItsDisk();
+            bothSitesAreRestoredFromABackup(directory.resolve("backup"));
+        } finally {
+            CloseHelper.closeAll(traders, sites);
+        }
+    }
+
+    private void theStandbyJoinsAfterHistoryHasBeenDropped() {
+        Await.until(
+                "history to be dropped",
+                PATIENCE,
+                () -> Await.unless(sites.status("east-relay-1").number("stream_oldest") > 1, "it is all there"));
+        sites.succeed(EAST, "set-retention 1d");
+        sites.startUntilReady(WEST);
+    }
+
+    private void tradingGoesOnWhileItIsFrozenOrCutOff() {
+        sites.nodesOf(WEST).forEach(node -> sites.at(WEST).process(node.name()).pause());
+        traders.awaitOutcomes(2_000);
+        sites.nodesOf(WEST).forEach(node -> sites.at(WEST).process(node.name()).resume());
+        sites.link.cut();
+        sites.at(EAST)
+                .process(sites.at(EAST).cluster().awaitLeader(PATIENCE).name())
+                .kill();
+        traders.awaitOutcomes(2_000);
+        requireTradingAt(EAST);
+        sites.link.mend();
+        sites.startUntilReady(EAST);
+        sites.startUntilReady(WEST);
+    }
+
+    private void aSiteIsLostInTheMiddleOfAMove(String lost, String survivor) {
+        sites.succeed(
+                EAST,
+                "members --set "
+                        + sites.at(EAST).config().nodes(NodeRole.SEQUENCER).stream()
+                                .map(NodeConfig::name)
+                                .collect(Collectors.joining(",")));
+        sites.kill(lost);
+        Await.until(
+                "the lead to lapse",
+                PATIENCE,
+                () -> Await.unless(sites.at(survivor).cluster().leader().isEmpty(), "somebody leads"));
+
+        sites.succeed(survivor, "promote " + survivor + " --reason drill --old-site-is-stopped");
+
+        sites.startUntilReady(survivor);
+        sites.succeed(survivor, "resume --all");
+        requireTradingAt(survivor);
+        sites.startUntilReady(lost);
+        sites.succeed(survivor, "hashes");
+    }
+
+    private void aSequencerOfTheSecondSiteLosesItsDisk() {
+        sites.kill(EAST);
+        sites.at(WEST).wipe("west-sequencer-1");
+        sites.startUntilReady(WEST);
+        sites.kill(WEST);
+        sites.at(WEST).wipe("west-sequencer-2");
+        sites.startUntilReady(WEST);
+        requireTradingAt(WEST);
+        sites.succeed(WEST, "reconcile");
+    }
+
+    private void bothSitesAreRestoredFromABackup(Path backup) {
+        sites.succeed(WEST, "backup --to " + backup);
+        for (String site : List.of(EAST, WEST)) {
+            sites.nodesOf(site).forEach(node -> sites.at(site).wipe(node.name()));
+        }
+
+        sites.succeed(WEST, "restore --from " + backup);
+
+        sites.start(EAST);
+        sites.startUntilReady(WEST);
+        sites.startUntilReady(EAST);
+        sites.succeed(EAST, "move east");
+        requireTradingAt(EAST);
+    }
+
+    private void requireTradingAt(String site) {
+        Shell.succeedInTime(sites.at(site).directory(), "order buy 0.001 BTC-USD");
+        assertThat(sites.at(site).cluster().awaitLeader(PATIENCE).node().site()).isEqualTo(site);
+    }
+}
