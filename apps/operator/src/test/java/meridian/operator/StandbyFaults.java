@@ -5,14 +5,20 @@ import static meridian.operator.TwoSites.PATIENCE;
 import static meridian.operator.TwoSites.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Launch;
 import meridian.operator.local.Layout;
 import meridian.operator.venue.ExampleVenue;
@@ -20,6 +26,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.sequencer.standby.Promotion;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,7 +59,9 @@ class StandbyFaults {
 
             theStandbyJoinsAfterHistoryHasBeenDropped();
             tradingGoesOnWhileItIsFrozenOrCutOff();
+            nodesOfBothSitesAreRestartedAsInARoll();
             trading.cancel(false);
+            aPromotionThatReachedOneSequencerIsGivenUp();
             aSiteIsLostInTheMiddleOfAMove(WEST, EAST);
             aSiteIsLostInTheMiddleOfAMove(EAST, WEST);
             aSequencerOfTheSecondSiteLosesItsDisk();
@@ -86,13 +95,51 @@ class StandbyFaults {
         sites.startUntilReady(WEST);
     }
 
+    private void nodesOfBothSitesAreRestartedAsInARoll() {
+        for (String site : List.of(WEST, EAST)) {
+            for (String kind : List.of("sequencer", "relay", "matching", "risk", "frontend")) {
+                String name = site + "-" + kind + "-1";
+                sites.succeed(site, "drain " + name);
+                sites.succeed(site, "ready-to-stop " + name);
+                sites.at(site).process(name).stop();
+                sites.at(site).start(name);
+                sites.succeed(site, "await-ready " + name);
+            }
+        }
+    }
+
+    private void aPromotionThatReachedOneSequencerIsGivenUp() {
+        sites.kill(EAST);
+        sites.at(WEST).process("west-sequencer-1").kill();
+        sites.start(WEST);
+        Await.until(
+                "west-sequencer-1",
+                PATIENCE,
+                () -> Await.unless(
+                        sites.status("west-sequencer-1")
+                                .texts("not_ready")
+                                .equals(List.of("it stands by, and hears no leader")),
+                        "it says otherwise"));
+        assertThat(Shell.on(sites.at(WEST).directory(), "override west-sequencer-1 --reason drill --accept-data-loss")
+                        .output())
+                .contains("it stands by");
+        Cluster cluster = sites.at(WEST).cluster();
+        NodeConfig alone = cluster.node("west-sequencer-1");
+        JsonNode plan = cluster.action(alone, "plan-promotion", Map.of()).path("promotion");
+        Map<String, String> promotion = new HashMap<>(
+                Promotion.of(name -> plan.path(name).asText()).renamed().fields());
+        promotion.put("reason", "drill");
+        cluster.action(alone, "promote", promotion);
+
+        sites.startUntilReady(EAST);
+
+        requireTradingAt(EAST);
+        sites.at(WEST).wipe("west-sequencer-1");
+        sites.startUntilReady(WEST);
+    }
+
     private void aSiteIsLostInTheMiddleOfAMove(String lost, String survivor) {
-        sites.succeed(
-                EAST,
-                "members --set "
-                        + sites.at(EAST).config().nodes(NodeRole.SEQUENCER).stream()
-                                .map(NodeConfig::name)
-                                .collect(Collectors.joining(",")));
+        sites.succeed(EAST, "members --set " + namesOf(sites.at(EAST).config().nodes(NodeRole.SEQUENCER)));
         sites.kill(lost);
         Await.until(
                 "the lead to lapse",
@@ -125,13 +172,24 @@ class StandbyFaults {
             sites.nodesOf(site).forEach(node -> sites.at(site).wipe(node.name()));
         }
 
-        sites.succeed(WEST, "restore --from " + backup);
+        Matcher end = Pattern.compile("--sequence \\d+")
+                .matcher(Shell.on(sites.at(WEST).directory(), "restore --from " + backup)
+                        .output());
+        assertThat(end.find()).isTrue();
+        for (String site : List.of(EAST, WEST)) {
+            sites.succeed(
+                    site, "restore --from " + backup + " " + end.group() + " --nodes " + namesOf(sites.nodesOf(site)));
+        }
 
         sites.start(EAST);
         sites.startUntilReady(WEST);
         sites.startUntilReady(EAST);
         sites.succeed(EAST, "move east");
         requireTradingAt(EAST);
+    }
+
+    private static String namesOf(List<NodeConfig> nodes) {
+        return nodes.stream().map(NodeConfig::name).collect(Collectors.joining(","));
     }
 
     private void requireTradingAt(String site) {

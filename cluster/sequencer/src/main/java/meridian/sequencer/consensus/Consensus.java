@@ -332,6 +332,10 @@ public final class Consensus implements Duty {
     }
 
     private void requireOneHistory() {
+        if (standby.standsBy()) {
+            throw new IllegalStateException(
+                    "it stands by, so the other site may be trading: see docs/runbooks/losing-a-site.md");
+        }
         peers.forks().doubt().ifPresent(why -> {
             throw new IllegalStateException(why + ". Settle that first, as the runbook for a lost quorum says");
         });

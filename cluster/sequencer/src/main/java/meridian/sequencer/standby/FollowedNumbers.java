@@ -19,6 +19,7 @@ import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.Report;
+import org.agrona.IoUtil;
 
 /**
  * The session table of a sequencer that stands by, and so has no log to make one from. It begins with a member's checkpoint, and goes on by
@@ -49,6 +50,18 @@ final class FollowedNumbers {
         this.applier = applier;
         file = node.config().directory().resolve(FILE);
         newest = saved().orElse(null);
+    }
+
+    synchronized boolean isEmpty() {
+        return newest == null;
+    }
+
+    /** For when its site is the venue. */
+    synchronized void forget() {
+        following = false;
+        newest = null;
+        toSave = null;
+        IoUtil.delete(file.toFile(), false);
     }
 
     /** Whether the relays' blocks have been seen to follow on from what it holds. */

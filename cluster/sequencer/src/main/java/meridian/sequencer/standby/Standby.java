@@ -30,6 +30,7 @@ public final class Standby {
     private final FollowedNumbers numbers;
 
     private long roundNanos;
+    private boolean siteIsTheVenue;
     private volatile boolean catchingUp;
     private volatile boolean hearsLeader;
     private volatile boolean standsBy;
@@ -45,6 +46,8 @@ public final class Standby {
         this.applier = applier;
         numbers = new FollowedNumbers(node, applier);
         roundNanos = node.clock().nanoTime() - ROUND_NANOS;
+        standsBy =
+                node.cluster().hasStandby() && !numbers.isEmpty() && underWay().isEmpty();
     }
 
     /** @param heard this member's own report, and its peers' recent ones */
@@ -56,8 +59,12 @@ public final class Standby {
             return;
         }
         Membership members = leader.get().membership();
-        standsBy = node.site().node(leader.get().id()).isEmpty()
-                && !members.contains(node.config().id());
+        boolean ledFromHere = node.site().node(leader.get().id()).isPresent();
+        if (ledFromHere && !siteIsTheVenue) {
+            node.background().execute(numbers::forget);
+        }
+        siteIsTheVenue = ledFromHere;
+        standsBy = !ledFromHere && !members.contains(node.config().id());
         if (standsBy
                 && !catchingUp
                 && nowNanos - roundNanos >= (numbers.isFollowing() ? ROUND_NANOS : FIRST_ROUNDS_NANOS)) {
