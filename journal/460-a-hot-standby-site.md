@@ -3,7 +3,7 @@
 ## The problem
 
 A standby was to follow within a second, never slow the venue, take over within five minutes, and allow a planned move that keeps the 2 s.
-[373](373-no-standby-site-yet.md) compared three designs, and found that only a hot site in the same cluster does all of that. We built that one, and neither of the others.
+[373](373-no-standby-site-in-0-3-0.md) compared three designs, and found that only a hot site in the same cluster does all of that. We built that one, and neither of the others.
 What was left to decide was how a node knows that it stands by, and how to keep some forty uses of "all nodes with this role" from counting it.
 
 ## Who stands by

@@ -26,6 +26,8 @@ Now the command chooses the timeline's ID, and each sequencer makes the same che
 - At first, one sequencer that named a promotion superseded the old site. If the command had reached only that one, and the operator went back to the old site, it would have stopped a venue that had traded for days.
   We saw that while writing the model, where it is `-DANY_PROMOTION`. The timeline must now have begun, or a majority must name it.
 - A standby's sequencer that restarted without a leader forgot that it stood by, and could advise `put-back`. It now remembers, and refuses that and `override`.
+- We let the promoted witnesses take over as any do whose predecessors have fallen silent. But an old site that was only cut off had attested numbers beyond the fork, and in the outsider's run with seed 4706 that fenced two sound replicas.
+  They now take over at the promotion's record, and what the old ones have said is forgotten.
 - Relays' `abandoned/` was to be the list of what was lost. A killed relay lacks its last tenth of a second, which is about all that a promotion loses. So the old sequencers number their Raft logs before they halt.
 
 ## What it does not do

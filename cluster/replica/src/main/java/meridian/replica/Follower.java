@@ -256,7 +256,11 @@ final class Follower implements RecordHandler {
         }
         if (core.control().witnessesJustChanged()) {
             gate.witnessesChanged(sequence, core.control().witnesses());
-            certifier.witnessesChanged(sequence, core.control().witnesses());
+            if (kind == RecordKind.SERVICE && writerId == 0) {
+                certifier.witnessesPromoted(sequence, core.control().witnesses());
+            } else {
+                certifier.witnessesChanged(sequence, core.control().witnesses());
+            }
         }
         if (core.control().isAtMarker()) {
             batch.markers.addLong(sequence);

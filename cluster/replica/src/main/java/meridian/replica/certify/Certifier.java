@@ -10,7 +10,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Decides how far a majority of witnesses agrees with this replica, and whether one agrees against it. */
 public final class Certifier implements StreamTail.AttestationHandler {
-    private record Change(long sequence, int[] witnesses) {}
+    private record Change(long sequence, int[] witnesses, boolean isPromotion) {}
 
     private final ChainHistory own;
     private final Int2ObjectHashMap<Testimony> testimonies = new Int2ObjectHashMap<>();
@@ -37,18 +37,30 @@ public final class Certifier implements StreamTail.AttestationHandler {
      * <p>This alone is for the core's thread, which must call it before it publishes that number's chain value.
      */
     public void witnessesChanged(long sequence, int[] newWitnesses) {
-        changes.add(new Change(sequence, newWitnesses));
+        changes.add(new Change(sequence, newWitnesses, false));
+    }
+
+    /** The same for a promotion, whose witnesses take over at once. What the old ones have said of later numbers is of another history. */
+    public void witnessesPromoted(long sequence, int[] newWitnesses) {
+        changes.add(new Change(sequence, newWitnesses, true));
     }
 
     /** For a replica that is replaying history and serves nobody: the witnesses of those days may be long gone. */
     public void adoptNewestWitnesses() {
         while (!changes.isEmpty()) {
-            witnesses = changes.remove().witnesses();
+            Change change = changes.remove();
+            witnesses = change.witnesses();
+            if (change.isPromotion()) {
+                testimonies.keySet().removeIf(id -> !isWitness(id));
+            }
         }
     }
 
     /** Returns the number up to which output may be released. */
     public long advance() {
+        if (!changes.isEmpty() && changes.stream().anyMatch(Change::isPromotion)) {
+            adoptNewestWitnesses();
+        }
         long agreed = agreedByMajority();
         while (!changes.isEmpty() && agreed >= changes.element().sequence()) {
             Change change = changes.remove();

@@ -125,6 +125,23 @@ class CertifierTest {
         assertThat(certifier.advance()).isEqualTo(5);
     }
 
+    @Test
+    void anOldSiteThatRanOnDoesNotFenceThePromotedOne() {
+        applyThrough(4);
+        certifier.onAttestation(1, 8, WRONG);
+        certifier.onAttestation(2, 8, WRONG);
+        certifier.witnessesPromoted(5, new int[] {4});
+        applyThrough(10);
+        agrees(4, 10);
+
+        assertThat(certifier.advance()).isEqualTo(10);
+        assertThat(certifier.majorityAgainst()).isEmpty();
+
+        certifier.witnessesChanged(10, new int[] {1, 2, 4});
+        certifier.advance();
+        assertThat(certifier.majorityAgainst()).as("after a move back").isEmpty();
+    }
+
     private void applyThrough(long last) {
         for (long sequence = own.newest() + 1; sequence <= last; sequence++) {
             own.add(sequence, sequence * 31);

@@ -101,10 +101,10 @@ final class Quorum implements AutoCloseable {
     }
 
     /** Reports sequencers whose blocks, early or late, contradict the agreed history, which ends as given. */
-    void audit(long lastSequence, long lastDigest) {
+    void audit(long lastSequence, long lastDigest, Timelines history) {
         for (int i = 0; i < sources.length; i++) {
             Block block = sources[i].advanceTo(lastSequence);
-            if (block == null) {
+            if (block == null || sources[i].timelines().promotions() != history.promotions()) {
                 continue;
             }
             if (block.digest() != lastDigest) {

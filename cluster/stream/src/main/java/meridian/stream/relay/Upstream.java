@@ -122,7 +122,7 @@ final class Upstream implements Standing, AutoCloseable {
     /** Until its timelines are confirmed, a difference may be its own disk's. */
     private void auditSequencers() {
         if (confirmation != Confirmation.NONE) {
-            sequencers.audit(log.lastSequence(), log.lastDigest());
+            sequencers.audit(log.lastSequence(), log.lastDigest(), table.get());
         }
     }
 
