@@ -10,7 +10,6 @@ import meridian.replica.host.RoleLine;
 import meridian.replica.host.Standing;
 import meridian.replica.peer.PeerClient;
 import meridian.stream.StreamTail;
-import org.agrona.collections.IntHashSet;
 
 /** The replica's thread's part in one core's output: attests it, hears the witnesses, and tells the roles what they may have. */
 final class Agreement {
@@ -34,9 +33,8 @@ final class Agreement {
     private final Attester attester; // Matching and risk replicas only.
     private final Attester toGateways;
     private final boolean matches;
-    private final IntHashSet riskReplicas = new IntHashSet();
+    private final RiskPace riskPace;
     private final StreamTail.AttestationHandler hear = this::onAttestation;
-    private long heardFromRisk;
     private long polledNanos;
     private long wokeNanos;
 
@@ -63,7 +61,8 @@ final class Agreement {
                 ? new Attester(relays::attest, RELAYED_NANOS, follower.chains())
                 : null;
         toGateways = new Attester(gateways, 0, follower.chains());
-        node.site().nodes(NodeRole.RISK).forEach(risk -> riskReplicas.add(risk.id()));
+        riskPace = new RiskPace(node.clock().nanoTime());
+        node.site().nodes(NodeRole.RISK).forEach(risk -> riskPace.add(risk.id()));
     }
 
     void poll(long nowNanos, long head, boolean ringHalfFull) {
@@ -89,8 +88,7 @@ final class Agreement {
         echo.update(nowNanos, follower.announcement());
         standing.onEcho(echo.isLate(nowNanos), echo.bearing());
         // Nothing vouches for a higher number, so none is remembered.
-        standing.onRiskProgress(Math.min(heardFromRisk, certifier.certified()));
-        heardFromRisk = 0;
+        standing.onRiskProgress(riskPace.poll(nowNanos, certifier.certified()));
         if (news) {
             for (RoleLine line : lines) {
                 line.onCertified();
@@ -101,9 +99,7 @@ final class Agreement {
 
     void onAttestation(int nodeId, long sequence, long chain) {
         certifier.onAttestation(nodeId, sequence, chain);
-        if (riskReplicas.contains(nodeId)) {
-            heardFromRisk = Math.max(heardFromRisk, sequence);
-        }
+        riskPace.onAttestation(nodeId, sequence);
     }
 
     boolean isWitness() {

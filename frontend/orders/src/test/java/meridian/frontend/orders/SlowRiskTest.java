@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.replica.RiskPace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,7 @@ class SlowRiskTest {
     private final SteppedVenue venue = new SteppedVenue();
     private final Crowd crowd = new Crowd(venue, 600);
     private final List<RiskReplica> risk = new ArrayList<>();
+    private final RiskPace pace = new RiskPace(venue.nanoTime());
 
     SlowRiskTest() {
         venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
@@ -39,13 +41,51 @@ class SlowRiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "C2: only the faster risk replica sets the pace", withExceptions = AssertionError.class)
     void soDoesTheSlower() {
         startRisk(20);
         RiskReplica slower = startRisk(10);
         crowd.trade(25, 5_000);
 
         assertThat(slower.worstLagMillis).isLessThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: a much slower risk replica is not waited for", withExceptions = AssertionError.class)
+    void evenAtAQuarterOfTheSpeed() {
+        startRisk(20);
+        RiskReplica slower = startRisk(5);
+        crowd.trade(25, 5_000);
+
+        assertThat(slower.worstLagMillis).isLessThan(2_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 17})
+    void oneThatIsALittleSlowerKeepsUpForAsLongAsItLasts(int ordersPerMilli) {
+        startRisk(20);
+        RiskReplica slower = startRisk(ordersPerMilli);
+        crowd.trade(25, 16_000);
+
+        assertThat(slower.worstLagMillis).isLessThan(2_000);
+        assertThat(slower.replica.busyCycles)
+                .as("no more is shed than it needs")
+                .isGreaterThan(15_000);
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
+    void oneThatGoesOnGettingSlowerIsGivenUp() {
+        startRisk(20);
+        RiskReplica failing = startRisk(20);
+        for (int ordersPerMilli = 17; ordersPerMilli >= 7; ordersPerMilli -= 2) {
+            failing.replica.recordsPerCycle = ordersPerMilli;
+            crowd.trade(15, 2_500);
+        }
+        crowd.trade(15, 3_000);
+
+        crowd.traders.forEach(trader -> trader.longestWaitMillis = 0);
+        crowd.trade(15, 1_000);
+        assertThat(crowd.worstWaitMillis()).isLessThan(50);
     }
 
     /** One is dead, or its core has stopped and it repeats itself, or it is slow beside one that is not. */
@@ -85,9 +125,12 @@ class SlowRiskTest {
 
     private final class RiskReplica {
         private final SteppedReplica replica;
+        private final int id;
         private long worstLagMillis;
 
         RiskReplica(int id, int ordersPerMilli) {
+            this.id = id;
+            pace.add(id);
             NodeConfig config = new NodeConfig(
                     id, "risk-" + id, Set.of(NodeRole.GATEWAY), "10.0.3." + id, 100 * id, Path.of("unused"));
             replica = new SteppedReplica(venue, config, id);
@@ -104,8 +147,10 @@ class SlowRiskTest {
                 worstLagMillis = Math.max(worstLagMillis, NANOSECONDS.toMillis(venue.epochNanos() - sequencedNanos));
             }
             if (!replica.frozen && NANOSECONDS.toMillis(nowNanos) % REPORT_MILLIS == 0) {
-                venue.replicas().forEach(gateway -> gateway.appliedByRisk = Math.max(gateway.appliedByRisk, applied));
+                pace.onAttestation(id, applied);
             }
+            long goneBy = pace.poll(nowNanos, Long.MAX_VALUE);
+            venue.replicas().forEach(gateway -> gateway.appliedByRisk = Math.max(gateway.appliedByRisk, goneBy));
         }
     }
 }
