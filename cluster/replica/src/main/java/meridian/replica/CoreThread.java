@@ -21,9 +21,6 @@ final class CoreThread implements Duty {
 
     private static final int BATCHES_PER_WAKING = 4;
 
-    /** While records queue. To wake the replica's thread takes as long as deciding ten, and fewer than half of the slots fill meanwhile. */
-    private static final int BATCHES_PER_WAKE_UP = 3;
-
     private final boolean onOrderPath;
     private final StreamTail tail;
     private final Network network;
@@ -34,7 +31,6 @@ final class CoreThread implements Duty {
 
     private Follower follower; // None while the replica is loading or fenced.
     private RoleLine[] lines = {};
-    private int untoldBatches;
     private long nextUpkeepNanos;
     private int untold;
     private long idleNanos = STOPPED_NAP_NANOS;

@@ -53,7 +53,6 @@ final class Follower implements RecordHandler {
     private boolean atMarker;
     private boolean mayCutShort;
     private boolean cutShort;
-    private boolean filledItsBatch;
     private long requests;
     private Batch batch;
     /** The last whole record. A core that has thrown may name the next, and may be too damaged to be asked. */
@@ -141,14 +140,8 @@ final class Follower implements RecordHandler {
             return false;
         }
         runningSeconds = core.control().storage().runningSeconds();
-        filledItsBatch = !stops && core.sequence() - before == HandOver.RECORDS_PER_SLOT;
         handOver(stops);
         return true;
-    }
-
-    /** Whether the batch that was handed over last is likely to be followed by another at once. */
-    boolean filledItsBatch() {
-        return filledItsBatch;
     }
 
     private void decideRecords() {
