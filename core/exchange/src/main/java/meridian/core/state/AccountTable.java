@@ -64,7 +64,9 @@ public abstract class AccountTable extends PooledTable {
 
     /** The account's rows, until the next call, and in no order that may reach an output. Their cache misses overlap. */
     public final Numbers rowsOf(int account) {
-        index.buckets.list(Account.holdingsBlock(accounts, account), kind, 1, MAX_ID, rows);
+        long block = Account.holdingsBlock(accounts, account);
+        index.buckets.touchWhole(block);
+        index.buckets.list(block, kind, 1, MAX_ID, rows);
         touch(rows);
         return rows;
     }

@@ -161,6 +161,15 @@ public final class Buckets extends Blocks {
         return block;
     }
 
+    /** Starts bringing all of a table's lines into the cache at once. */
+    public void touchWhole(long block) {
+        long sum = 0;
+        for (int bucket = start(block); bucket < end(block); bucket += Words.PER_LINE) {
+            sum += peekLong(bucket);
+        }
+        touched = sum;
+    }
+
     /** Lists the rows of one kind whose IDs lie in a range, in no order that may reach an output. It reads the whole table. */
     public void list(long block, int kind, int lowestId, int highestId, Numbers rows) {
         int lowest = (kind << Layout.SHORT_ID_BITS) + lowestId;
