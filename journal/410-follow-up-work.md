@@ -26,6 +26,9 @@ FillOrKill stops were dropped, since a refused one walks 1,000 orders for nothin
 
 A million on one book took ten times as long in all, and the longest warm record 6.8 ms. Uncompiled, the stops took 689 of their 774 ms, which would leave others next to nothing. So the warm-up now has stops and auctions.
 
+**That pace alone missed the mark.** On one quiet Zen 3 machine of 32 processors, with the load on it too, `stops.toml` has a p99 of about 50 ms before anything triggers. The release took that to 897 ms, and 116,000 orders were shed.
+The first stop to be placed cost 350 ms as well, by discarding compiled code. A fixed share of a core is too much for a venue that has less than that to spare. So a witness now sends a `Proceed` only once it has applied its last, which queues with the orders, or after 50 ms.
+
 ## Attributes
 
 A new logical column of the order would have made every snapshot under version 3, and every rollback, visit all orders to see that it is 0. So each attribute has a table of its own, keyed by order ID, and the order has a derived bit, which loading finds again.

@@ -41,6 +41,8 @@ final class ScratchMarket {
 
     private static final int ROUNDS_PER_AUCTION = 40;
     private static final int GAMBLERS = 32;
+    private static final int HOARDER = FIRST_FEED + FEEDS + GAMBLERS;
+    private static final int ROUNDS_PER_HOARD = 4;
     private static final long STAKE = 2 * LOT * MID;
     /** Indexes swing by this many steps of 2% to either side, which is more than a margin. */
     private static final int SWING_STEPS = 3;
@@ -54,6 +56,7 @@ final class ScratchMarket {
     private final Message message = new Message();
     private final long[] feedRequests = new long[FEEDS];
     private final List<ScratchGambler> gamblers = new ArrayList<>();
+    private final ScratchHoarder hoarder = new ScratchHoarder(HOARDER);
     private long operatorRequests;
     private int rounds;
 
@@ -92,6 +95,7 @@ final class ScratchMarket {
         for (int trader = 0; trader < TRADERS; trader++) {
             openSession(sequence, FIRST_TRADER + trader, SessionKind.Trader, 1 + trader % ACCOUNTS);
         }
+        openSession(sequence, HOARDER, SessionKind.Trader, 2);
         for (int each = 0; each < GAMBLERS; each++) {
             int accountId = ACCOUNTS + 1 + each;
             int sessionId = FIRST_FEED + FEEDS + each;
@@ -121,7 +125,10 @@ final class ScratchMarket {
     }
 
     /** Two of the busier books are in an auction for half of the time. */
-    void holdAuctions(Sequence sequence) {
+    void doRarerThings(Sequence sequence) {
+        if (rounds % ROUNDS_PER_HOARD == 0) {
+            hoarder.takeTurn(sequence);
+        }
         if (rounds % ROUNDS_PER_AUCTION == FEEDS + 1) {
             message.begin(new StartAuctionEncoder()).millis(1_000).books(0, (short) (1 << 3 | 1 << 4));
             operate(sequence);

@@ -105,7 +105,7 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
             if (open) {
                 market.moveIndexes(this, venueNanos);
                 market.gamble(this, core);
-                market.holdAuctions(this);
+                market.doRarerThings(this);
                 freezeNowAndThen();
             }
         }
