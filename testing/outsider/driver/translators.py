@@ -50,3 +50,24 @@ def clearing_paused_and_killed_in_turn(trial: Any, cluster: Any, network: Any) -
         cluster.kill([front_end, cluster.leader()])
         cluster.await_ready(cluster.mend())
         trial.hold(2)
+
+
+@act()
+def clearing_cut_off_for_long(trial: Any, cluster: Any, network: Any) -> None:
+    """Each engine comes back with about a thousand requests to resend."""
+    with trial.window("unserved"):
+        network.drop([CLIENTS], cluster("feeds"), "tcp dport 7405")
+        trial.hold(45)
+        network.heal()
+        trial.hold(2)
+    trial.hold(10)
+
+
+@act()
+def witnesses_stutter(trial: Any, cluster: Any, network: Any) -> None:
+    """Each stall is long enough for orders to be shed, and too short for all of them to expire."""
+    for _ in range(8):
+        with trial.outage():
+            cluster.pause(cluster("matching"))
+            trial.hold(trial.random.uniform(1.2, 2.5))
+        trial.hold(2)
