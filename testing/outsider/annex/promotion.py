@@ -75,7 +75,8 @@ class Clients:
 
     def add_fix_traders(self, record: Record) -> None:
         """A report has no record's number, so its time stands in for that."""
-        first_lost = min(message["time"] for had in self.before.values() for message in had.values() if message["sequence"] > FORK and "time" in message)
+        lost = [message for had in self.before.values() for message in had.values() if message["sequence"] > FORK]
+        first_lost = min((message["time"] for message in lost if "time" in message), default=PROMOTED_AT)
         for entry in record.entries["fix report"]:
             made = datetime.strptime(entry["message"]["60"][:21], "%Y%m%d-%H:%M:%S.%f").replace(tzinfo=timezone.utc)
             is_lost = round(made.timestamp() * 1000) >= first_lost // 10**6
@@ -158,6 +159,7 @@ def main() -> None:
             check_resumption(record, clients, client)
     check_list(record, clients)
     check_web(record)
+    record.expect(record.counts["traders that had lost records"], "nothing-lost", "the run proves little")
     record.report("promotion")
 
 
