@@ -228,6 +228,10 @@ public final class Clearing extends FrontEnd {
         return requestRoom;
     }
 
+    int turnsOfThisCycle() {
+        return turns();
+    }
+
     Listings listings() {
         return listings;
     }

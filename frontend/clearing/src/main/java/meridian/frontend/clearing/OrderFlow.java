@@ -43,6 +43,7 @@ final class OrderFlow implements SessionListener {
 
     private long released;
     private long answered;
+    private int underway;
     private String failure;
 
     OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim, InboundNumbers inbound) {
@@ -55,8 +56,8 @@ final class OrderFlow implements SessionListener {
     }
 
     void add(TraderRequest request) {
-        if (held.size() < room.forOneConnection() || request.msgSeqNum <= inbound.received()) {
-            room.count(held.putIfAbsent(request.msgSeqNum, request) == null ? 1 : 0);
+        if (held.size() < room.mostKept() || request.msgSeqNum <= inbound.received()) {
+            room.countKept(held.putIfAbsent(request.msgSeqNum, request) == null ? 1 : 0);
         } else {
             inbound.miss(request.msgSeqNum);
         }
@@ -77,8 +78,13 @@ final class OrderFlow implements SessionListener {
         return answered;
     }
 
+    /** The engine has been sent the answers to so many more. */
+    void onReported(int answers) {
+        setUnderway(Math.max(0, underway - answers));
+    }
+
     boolean isFull() {
-        return unsent.size() + unanswered.size() >= room.forOneConnection();
+        return unsent.size() + unanswered.size() >= room.mostKept();
     }
 
     /** The MsgSeqNum up to which nothing would have to be asked for again. */
@@ -103,8 +109,14 @@ final class OrderFlow implements SessionListener {
         }
         clearing.listings().refreshTo(nowNanos - SECONDS.toNanos(1));
         int sent = 0;
-        for (; !unsent.isEmpty() && session.canSend() && trySend(unsent.element(), logon); sent++) {
+        for (;
+                !unsent.isEmpty()
+                        && session.canSend()
+                        && underway < room.mostUnderway()
+                        && trySend(unsent.element(), logon);
+                sent++) {
             unanswered.add(unsent.remove());
+            setUnderway(underway + 1);
         }
         return sent + session.doWork(nowNanos);
     }
@@ -113,7 +125,8 @@ final class OrderFlow implements SessionListener {
         if (session != null) {
             session.close();
         }
-        room.count(-(held.size() + unsent.size() + unanswered.size()));
+        room.countKept(-(held.size() + unsent.size() + unanswered.size()));
+        setUnderway(0);
         held.clear();
         unsent.clear();
         unanswered.clear();
@@ -126,13 +139,14 @@ final class OrderFlow implements SessionListener {
         }
         TraderRequest request = unanswered.remove();
         answered++;
-        room.count(-1);
+        room.countKept(-1);
         if (Envelope.templateId(response, offset) == RejectedDecoder.TEMPLATE_ID
                 && new RejectedDecoder()
                                 .wrapAndApplyHeader(response, offset, new MessageHeaderDecoder())
                                 .reason()
                         == RejectReason.RejectedByOperator) {
             rejectedUnread.add(request);
+            onReported(1);
         }
         connection.serveSoon();
     }
@@ -151,6 +165,11 @@ final class OrderFlow implements SessionListener {
     public void onFailed(String reason) {
         failure = reason;
         connection.serveSoon();
+    }
+
+    private void setUnderway(int requests) {
+        room.countSenders(Integer.signum(requests) - Integer.signum(underway));
+        underway = requests;
     }
 
     private void open() {

@@ -25,7 +25,7 @@ final class ReportStream {
     /** So that one connection does not use up its firm's reservations. */
     private static final long RESERVATION_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final int MESSAGES_PER_CYCLE = 256;
+    private static final int MESSAGES_PER_TURN = 256;
     private static final String BEFORE_RESET = "RESET";
 
     private final FixConnection connection;
@@ -66,6 +66,7 @@ final class ReportStream {
 
     private long resendThrough;
     private boolean hasSentReports;
+    private int answersSent;
     private boolean loggedOnInEarlierEra;
 
     /** The MsgSeqNum for which the Logon was answered in the earlier era, until the engine has borne that out. */
@@ -125,6 +126,13 @@ final class ReportStream {
     /** Likewise. It is 0 while anything is still to be sent, or sent again. */
     long lastMsgSeqNum() {
         return cursor.isBehind() ? 0 : highestSent - era.base();
+    }
+
+    /** How many of this connection's requests have been answered since the last call. */
+    int takeAnswersSent() {
+        int answers = answersSent;
+        answersSent = 0;
+        return answers;
     }
 
     boolean hasSentReports() {
@@ -303,7 +311,8 @@ final class ReportStream {
 
     private int sendSome(long nowNanos) {
         int sent = 0;
-        while (sent < MESSAGES_PER_CYCLE && connection.isServed() && connection.hasRoom() && mayGoOnInEra()) {
+        int most = MESSAGES_PER_TURN * clearing.turnsOfThisCycle();
+        while (sent < most && connection.isServed() && connection.hasRoom() && mayGoOnInEra()) {
             MessageRun run = cursor.fetch(nowNanos);
             if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()), nowNanos)) {
                 break;
@@ -426,6 +435,7 @@ final class ReportStream {
         }
         connection.send(reports.writeBody(writer));
         hasSentReports = true;
+        answersSent += number > highestSent && !isRepeat && reports.isAnswer() ? 1 : 0;
         return true;
     }
 

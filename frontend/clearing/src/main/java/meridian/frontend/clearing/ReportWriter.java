@@ -11,6 +11,7 @@ import meridian.protocol.fix.TraderReport;
 import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.FixOrderReportDecoder;
+import meridian.protocol.sbe.FixRequestKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 
@@ -54,6 +55,11 @@ final class ReportWriter {
         };
         notation = key == 0 ? TraderReport.NO_INSTRUMENT : clearing.listings().notation(key);
         return notation != null;
+    }
+
+    /** Whether it answers a trader's request. */
+    boolean isAnswer() {
+        return template == FixOrderReportDecoder.TEMPLATE_ID && order.kind() != FixRequestKind.None;
     }
 
     /** The caller may then add to the header. */

@@ -1,20 +1,34 @@
 package meridian.frontend.clearing;
 
-/** Bounds the memory of the traders' requests that a front end keeps. However many others take, each connection has room for a few. */
+/** Shares a front end's memory and time among its traders' requests. However many others take, each connection has room for a few. */
 final class RequestRoom {
     /** About 100 MB. */
-    private static final int SHARED = 131_072;
+    private static final int KEPT_FOR_ALL = 131_072;
 
-    private static final int MOST_FOR_ONE = 4_096;
-    private static final int LEAST_FOR_ONE = 64;
+    /** Their reports take a few cycles to read, and everybody else's reports wait behind those (journal/451). */
+    private static final int UNDERWAY_FOR_ALL = 4_096;
+
+    private static final int MOST_KEPT = 4_096;
+    private static final int LEAST = 64;
 
     private int kept;
+    private int senders;
 
-    void count(int change) {
+    void countKept(int change) {
         kept += change;
     }
 
-    int forOneConnection() {
-        return kept < SHARED ? MOST_FOR_ONE : LEAST_FOR_ONE;
+    /** Of connections that have a request underway. */
+    void countSenders(int change) {
+        senders += change;
+    }
+
+    int mostKept() {
+        return kept < KEPT_FOR_ALL ? MOST_KEPT : LEAST;
+    }
+
+    /** A request is underway from when it is passed on until its report has been written to the engine. */
+    int mostUnderway() {
+        return Math.max(LEAST, UNDERWAY_FOR_ALL / Math.max(1, senders));
     }
 }

@@ -110,6 +110,7 @@ final class TradingSession extends SequencedSession {
             reports.enqueue(waiting.remove().message());
         }
         int work = super.serve(nowNanos);
+        orders.onReported(reports.takeAnswersSent());
         return isLoggedOn() && connection.isServed() ? work + orders.poll(reports.logonNumber(), this, nowNanos) : work;
     }
 
