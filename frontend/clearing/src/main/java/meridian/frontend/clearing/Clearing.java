@@ -236,9 +236,9 @@ public final class Clearing extends FrontEnd {
         return listings;
     }
 
-    /** A trader's requests go to the front ends for orders, as any client's do. */
+    /** A trader's requests go to the front ends for orders, as any client's do. Those of a site that stands by take nobody. */
     Session openOrderSession(LoginClaim claim, SessionListener listener) {
-        List<InetSocketAddress> desks = node.site().serviceAddresses(NodeRole.ORDERS);
+        List<InetSocketAddress> desks = node.cluster().serviceAddresses(NodeRole.ORDERS);
         return new Session(network, clock(), new SessionConfig(desks, claim.sessionId(), claim.password()), listener);
     }
 

@@ -23,6 +23,9 @@ import org.agrona.DirectBuffer;
  */
 final class OrderFlow implements SessionListener {
 
+    /** Longer than a failover. The engine gets heartbeats meanwhile, and would never look for a better front end by itself. */
+    private static final long LOGIN_PATIENCE_NANOS = SECONDS.toNanos(4);
+
     private final FixConnection connection;
     private final Clearing clearing;
     private final LoginClaim claim;
@@ -44,6 +47,8 @@ final class OrderFlow implements SessionListener {
     private long released;
     private long answered;
     private int underway;
+    private boolean isLoggedIn;
+    private long loggedInNanos;
     private String failure;
 
     OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim, InboundNumbers inbound) {
@@ -98,6 +103,11 @@ final class OrderFlow implements SessionListener {
     int poll(long logon, FixSession engine, long nowNanos) {
         if (session == null) {
             open();
+            loggedInNanos = nowNanos;
+        }
+        loggedInNanos = isLoggedIn ? nowNanos : loggedInNanos;
+        if (nowNanos - loggedInNanos > LOGIN_PATIENCE_NANOS) {
+            failure = "this front end cannot pass orders on just now; use another";
         }
         if (failure != null) {
             connection.refuse(failure);
@@ -153,11 +163,13 @@ final class OrderFlow implements SessionListener {
 
     @Override
     public void onReady(InetSocketAddress desk) {
+        isLoggedIn = true;
         connection.serveSoon();
     }
 
     @Override
     public void onDisconnected(InetSocketAddress desk, String reason) {
+        isLoggedIn = false;
         connection.serveSoon();
     }
 

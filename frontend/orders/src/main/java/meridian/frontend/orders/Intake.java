@@ -150,12 +150,9 @@ final class Intake {
     void shed(int sessionId, int epoch, DirectBuffer order, int offset, int length) {
         int cargo = Envelope.cargoOffset(order, offset, length);
         scratch.putBytes(0, order, offset, cargo);
-        request(
-                sessionId,
-                epoch,
-                scratch,
-                0,
-                cargo + Envelope.writeShed(scratch, cargo, Envelope.requestId(order, offset)));
+        int shedLength = cargo + Envelope.writeShed(scratch, cargo, Envelope.requestId(order, offset));
+        header.wrap(scratch, 0).blockLength(shedLength - Envelope.HEADER_BYTES);
+        request(sessionId, epoch, scratch, 0, shedLength);
         shed++;
     }
 

@@ -9,15 +9,23 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.client.Response;
 import meridian.delivery.orders.Waste;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ClearingLogonEncoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.FixRequestEncoder;
+import meridian.protocol.sbe.FixRequestKind;
+import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Exactly what is shed or refused, and when. A close that reaches this spot book is rejected with {@code InvalidField}. */
 class SheddingTest {
-    private final SteppedVenue venue = new SteppedVenue();
+    private SteppedVenue venue = new SteppedVenue();
 
     @ParameterizedTest
     @CsvSource({"980, false", "1010, true"})
@@ -29,6 +37,35 @@ class SheddingTest {
 
         assertThat(reasons(alice)).isEqualTo(shed ? List.of(RejectReason.Overloaded) : List.of());
         assertThat(alice.outcomes()).hasSize(1);
+    }
+
+    /** The core gives that reason only once it has counted the FIX message, and so reports it to the engine. */
+    @Test
+    void aFixOrderIsShedWithinItsFixRequest() {
+        venue = SteppedVenue.onTheNewestVersion();
+        venue.sequence.append(
+                RecordKind.SERVICE,
+                1,
+                Messages.of(
+                        new ClearingLogonEncoder(),
+                        logon -> logon.sessionId(ALICE).msgSeqNum(1).senderCompId("ALICE")));
+        UnsafeBuffer request = new UnsafeBuffer(
+                new byte[Envelope.FIX_CARGO_OFFSET + Envelope.HEADER_BYTES + ExtendedOrderEncoder.BLOCK_LENGTH]);
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        Envelope.begin(new ExtendedOrderEncoder(), header, request, Envelope.FIX_CARGO_OFFSET);
+        Envelope.begin(new FixRequestEncoder(), header, request, 0)
+                .clientOrderId(1)
+                .logon(1)
+                .msgSeqNum(2)
+                .kind(FixRequestKind.NewOrder)
+                .clOrdId("a");
+        header.blockLength(request.capacity() - Envelope.HEADER_BYTES);
+        BareClient alice = waitingBehindAFlood();
+        alice.request(request);
+
+        endOutageAfter(1_010);
+
+        assertThat(reasons(alice)).containsExactly(RejectReason.Overloaded);
     }
 
     /** Her second order was sent 20 ms after her first, but read a long cycle later. */

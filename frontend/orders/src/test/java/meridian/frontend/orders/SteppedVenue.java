@@ -37,6 +37,7 @@ import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
+import meridian.protocol.version.KnownVersions;
 import meridian.simulator.Fabric;
 import meridian.simulator.Host;
 import meridian.simulator.SimulatedNetwork;
@@ -108,7 +109,22 @@ final class SteppedVenue implements Clock {
         return new SteppedVenue(Setting.GATEWAY_CONNECTIONS.defaultValue(), 1, true, hosts, zones);
     }
 
+    static SteppedVenue onTheNewestVersion() {
+        return new SteppedVenue(
+                Setting.GATEWAY_CONNECTIONS.defaultValue(), 1, false, KnownVersions.ALL.newest(), List.of());
+    }
+
     private SteppedVenue(long connectionsPerFrontEnd, int desks, boolean tls, List<String> hosts, String... zones) {
+        this(connectionsPerFrontEnd, desks, tls, 0, hosts, zones);
+    }
+
+    private SteppedVenue(
+            long connectionsPerFrontEnd,
+            int desks,
+            boolean tls,
+            int clusterVersion,
+            List<String> hosts,
+            String... zones) {
         this.tls = tls;
         ClusterConfig local = new ClusterLayout(Path.of("unused"))
                 .nodes(NodeRole.GATEWAY, 3)
@@ -125,7 +141,7 @@ final class SteppedVenue implements Clock {
                     movedTo(hosts.get(index), zones.length == 0 ? "" : zones[index], frontEnd));
         }
         cluster = new ClusterConfig(local.name(), local.operatorCredential(), nodes, local.settings(), local.keys());
-        openForTrading();
+        openForTrading(clusterVersion);
         cluster.nodes(NodeRole.GATEWAY).forEach(node -> replicas.add(new SteppedReplica(this, node, ++incarnations)));
         runMillis(1);
         cluster.nodes(NodeRole.ORDERS).forEach(node -> frontEnds.add(new SteppedFrontEnd(this, node, ++incarnations)));
@@ -302,8 +318,13 @@ final class SteppedVenue implements Clock {
                 new BlockAccountEncoder(), block -> block.accountId(1).blocked(Flag.Yes)));
     }
 
-    private void openForTrading() {
-        sequence.append(RecordKind.SERVICE, 1, Messages.of(new GenesisEncoder(), genesis -> genesis.rules((short) 1)));
+    private void openForTrading(int clusterVersion) {
+        sequence.append(
+                RecordKind.SERVICE,
+                1,
+                Messages.of(
+                        new GenesisEncoder(),
+                        genesis -> genesis.rules((short) 1).clusterVersion(clusterVersion)));
         operate(Messages.of(
                 new ListAssetEncoder(), asset -> asset.assetId((short) 1).symbol("USD")));
         operate(Messages.of(

@@ -303,6 +303,19 @@ class FixOrdersTest {
     }
 
     @Test
+    void anEngineIsSentAwayFromAFrontEndThatReachesNoDesk() throws Exception {
+        int id = newTrader();
+        List<NodeConfig> desks = cluster.config().nodes(NodeRole.ORDERS);
+        desks.forEach(node -> cluster.cluster().action(node, "drain", Map.of("seconds", "0")));
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), id, "34=1")) {
+            alice.expect("35=3|58=this front end cannot pass orders on just now; use another");
+        } finally {
+            desks.forEach(node -> cluster.cluster().action(node, "drain", Map.of("on", "false")));
+        }
+        cluster.awaitReady(PATIENCE);
+    }
+
+    @Test
     void quickFixShowsWhyALogonFailed() {
         int id = newTrader();
         try (StockTrader alice = new StockTrader(frontEnds, id, "wrong", stores, Map.of())) {
