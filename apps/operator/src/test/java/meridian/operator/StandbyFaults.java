@@ -17,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import meridian.client.SessionException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Launch;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StandbyFaults {
     private TwoSites sites;
     private RecordedTraders traders;
+    private Map<String, Long> sessionsAtFirst;
 
     @Test
     @Timeout(value = 30, unit = TimeUnit.MINUTES)
@@ -58,8 +61,10 @@ class StandbyFaults {
             ScheduledFuture<?> trading = traders.trade(500);
 
             theStandbyJoinsAfterHistoryHasBeenDropped();
+            sessionsAtFirst = sessionsAtEast();
             tradingGoesOnWhileItIsFrozenOrCutOff();
             nodesOfBothSitesAreRestartedAsInARoll();
+            sessionsGoBackToAFrontEndThatWasKilled();
             trading.cancel(false);
             aPromotionThatReachedOneSequencerIsGivenUp();
             aSiteIsLostInTheMiddleOfAMove(WEST, EAST);
@@ -106,6 +111,27 @@ class StandbyFaults {
                 sites.succeed(site, "await-ready " + name);
             }
         }
+    }
+
+    private void sessionsGoBackToAFrontEndThatWasKilled() {
+        String home = sessionsAtFirst.get("east-frontend-1") > 0 ? "east-frontend-1" : "east-frontend-2";
+        sites.at(EAST).process(home).kill();
+        traders.awaitOutcomes(500);
+        sites.startUntilReady(EAST);
+
+        Await.until(
+                "the sessions to spread",
+                PATIENCE.multipliedBy(2),
+                () -> Await.unless(sessionsAtEast().equals(sessionsAtFirst), "they have not"));
+        traders.all.forEach(trader -> assertThat(trader.failures)
+                .noneMatch(failure ->
+                        failure.getCause() instanceof SessionException || failure instanceof SessionException));
+    }
+
+    private Map<String, Long> sessionsAtEast() {
+        return Stream.of("east-frontend-1", "east-frontend-2")
+                .collect(Collectors.toMap(
+                        name -> name, name -> sites.status(name).number("sessions")));
     }
 
     private void aPromotionThatReachedOneSequencerIsGivenUp() {

@@ -87,7 +87,7 @@ final class TwoSites implements AutoCloseable {
                 node.isFrontEnd() ? direct : host,
                 node.port(),
                 directory.resolve(site).resolve(name),
-                "",
+                site + "-a",
                 site);
     }
 

@@ -21,6 +21,9 @@ import meridian.stream.block.Timelines;
 /** Keeps a sequencer of the standby site fit to take over, and has it do so. The consensus thread reviews; any thread may call the rest. */
 public final class Standby {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** An election or a late answer leaves it as fit to take over as it was. */
+    private static final long LEADERLESS_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final long FIRST_ROUNDS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Node node;
@@ -33,6 +36,7 @@ public final class Standby {
     private boolean siteIsTheVenue;
     private volatile boolean catchingUp;
     private volatile boolean hearsLeader;
+    private volatile long leaderHeardNanos;
     private volatile boolean standsBy;
     private volatile String trouble = "";
 
@@ -46,6 +50,7 @@ public final class Standby {
         this.applier = applier;
         numbers = new FollowedNumbers(node, applier);
         roundNanos = node.clock().nanoTime() - ROUND_NANOS;
+        leaderHeardNanos = node.clock().nanoTime() - LEADERLESS_NANOS;
         standsBy =
                 node.cluster().hasStandby() && !numbers.isEmpty() && underWay().isEmpty();
     }
@@ -58,6 +63,7 @@ public final class Standby {
         if (leader.isEmpty()) {
             return;
         }
+        leaderHeardNanos = nowNanos;
         Membership members = leader.get().membership();
         boolean ledFromHere = node.site().node(leader.get().id()).isPresent();
         if (ledFromHere && !siteIsTheVenue) {
@@ -98,7 +104,7 @@ public final class Standby {
 
     /** For one that {@link #standsBy}. */
     public Optional<String> whyNotReady() {
-        if (!hearsLeader) {
+        if (node.clock().nanoTime() - leaderHeardNanos >= LEADERLESS_NANOS) {
             return Optional.of("it stands by, and hears no leader");
         }
         return whyTooEarly()

@@ -13,8 +13,8 @@ final class SiteChange {
     /** Lets the backlog of the handover clear before any session moves, and the other site's cold front ends begin slowly. */
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** How far apart a site's sessions are sent to the other. */
-    private static final long NANOS_PER_SESSION = TimeUnit.SECONDS.toNanos(1) / 3_000;
+    /** How far apart a site's sessions are sent to the other. Much closer, they swamp a client's thread that has thousands (journal/462). */
+    private static final long NANOS_PER_SESSION = TimeUnit.SECONDS.toNanos(1) / 500;
 
     /** The witnesses follow the lead well within this time. */
     private static final long MOVE_NANOS = TimeUnit.MINUTES.toNanos(1);

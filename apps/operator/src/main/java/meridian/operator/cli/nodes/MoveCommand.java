@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Parameters;
         footer = {"", "Nothing is lost. If the command is interrupted, give it again, for either site."})
 public final class MoveCommand extends WitnessChanger {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration SESSIONS_PATIENCE = Duration.ofHours(1);
+    private static final Duration ASK_AGAIN = Duration.ofMillis(500);
 
     @Parameters(paramLabel = "SITE", description = "Where the venue is to run.")
     private String siteName;
@@ -42,8 +45,24 @@ public final class MoveCommand extends WitnessChanger {
 
         List<Integer> witnesses = witnessIds();
         applyInTurn(witnesses, stepsTo(site, witnesses));
+        awaitSessions(cluster);
         out().printf("%s is the venue, and the other site stands by.%n", siteName);
         return 0;
+    }
+
+    private void awaitSessions(Cluster cluster) {
+        List<NodeConfig> left = cluster.config().nodes(NodeRole.ORDERS).stream()
+                .filter(node -> !node.site().equals(siteName))
+                .toList();
+        out().println("Waiting for the sessions to follow.");
+        out().flush();
+        Await.until("the sessions to follow", SESSIONS_PATIENCE, () -> {
+            Await.pause(ASK_AGAIN);
+            long sessions = cluster.statuses(left).stream()
+                    .mapToLong(status -> status.number("sessions"))
+                    .sum();
+            return Await.unless(sessions == 0, sessions + " are still at the other site");
+        });
     }
 
     /** One joins, and then one leaves, so that one can fail at any step. */
