@@ -68,7 +68,11 @@ public record RejectionText(
             case NotionalTooSmall -> say.apply("it is worth %s, and the least is %s", notional);
             case NotionalTooLarge -> say.apply("it is worth %s, and the most is %s", notional);
             case OutsidePriceBand -> say.apply("the price is %s, and the band ends at %s", price);
-            case TooManyOpenOrders -> say.apply("it would make %s, and the most is %s", Long::toString);
+            case RateLimit ->
+                "the session may send " + rejection.allowed() + " a second, and the next in "
+                        + Decimals.format(rejection.actual(), 9) + " s";
+            case TooManyOpenOrders, TooManyIcebergs ->
+                say.apply("it would make %s, and the most is %s", Long::toString);
             case InsufficientFunds, InsufficientMargin -> say.apply("it needs %s, and %s is free", held);
             case WouldNotReduce -> say.apply("the quantity is %s, and %s is left to reduce", quantity);
             case PositionLimit, OpenInterestLimit -> say.apply("it would make %s, and the most is %s", quantity);

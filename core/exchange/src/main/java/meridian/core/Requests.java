@@ -249,7 +249,14 @@ final class Requests {
         boolean allowed = session.hasAllowance(venue.nowNanos(), AHEAD_NANOS)
                         && sweepQuotas.hasAllowance(session.account(), AHEAD_NANOS)
                 || closesAtOnce() && session.hasAllowance(venue.nowNanos(), 2 * AHEAD_NANOS);
-        return allowed ? null : RejectReason.RateLimit;
+        return allowed ? null : rateLimited();
+    }
+
+    private RejectReason rateLimited() {
+        long waitNanos = session.nanosUntilAllowance(venue.nowNanos());
+        return waitNanos > 0
+                ? responses.breach.of(RejectReason.RateLimit, session.ordersPerSecond(), waitNanos)
+                : RejectReason.RateLimit;
     }
 
     private boolean closesAtOnce() {

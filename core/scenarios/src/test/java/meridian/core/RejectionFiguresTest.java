@@ -27,6 +27,21 @@ class RejectionFiguresTest {
     }
 
     @Test
+    void aWithdrawalNamesWhatIsFree() {
+        alice.buys(50).at(100);
+        exchange.send.withdraw(alice.account(), Exchange.DOLLARS, 501);
+        exchange.expectBreach(500, 501);
+    }
+
+    @Test
+    void aRateLimitSaysHowLongToWait() {
+        Trader slow = exchange.session(alice.account(), PERPETUAL, session -> session.ordersPerSecond(4));
+        slow.buys(10).at(100);
+        slow.buys(10).at(100);
+        slow.isRefused(RejectReason.RateLimit, 4, 250_000_000);
+    }
+
+    @Test
     void riskNamesWhatIsFreeAtThePresentMark() {
         alice.buys(50).at(100);
         exchange.send.index(PERPETUAL, 102);

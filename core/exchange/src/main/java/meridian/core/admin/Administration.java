@@ -27,7 +27,7 @@ public record Administration(
                 members,
                 new AccountTerms(state),
                 firms,
-                new Treasury(state, margin, trading.cover(), trading.accountUpdates()),
+                new Treasury(state, margin, trading.cover(), trading.accountUpdates(), output.responses().breach),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()),
                 new VersionSwitch(state));

@@ -9,6 +9,7 @@ import meridian.core.state.Transfers;
 import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.Cover;
 import meridian.core.trading.Margin;
+import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
 import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.ChangeCause;
@@ -31,17 +32,19 @@ public final class Treasury {
     private final Margin margin;
     private final Cover cover;
     private final AccountUpdates updates;
+    private final Breach breach;
     private final Account owner;
     /** Of the request in hand. */
     private final byte[] paddedText = new byte[DepositDecoder.referenceTextLength()];
 
     private long similarReference;
 
-    public Treasury(State state, Margin margin, Cover cover, AccountUpdates updates) {
+    public Treasury(State state, Margin margin, Cover cover, AccountUpdates updates, Breach breach) {
         this.state = state;
         this.margin = margin;
         this.cover = cover;
         this.updates = updates;
+        this.breach = breach;
         this.owner = new Account(state.accounts);
     }
 
@@ -209,7 +212,7 @@ public final class Treasury {
             return refusal;
         }
         if (fees && amount > state.assets.fees(asset)) {
-            return RejectReason.InsufficientFunds;
+            return breach.of(RejectReason.InsufficientFunds, state.assets.fees(asset), amount);
         }
         if (cover.amount() < (fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
             return RejectReason.VenueShortfall;
@@ -230,7 +233,9 @@ public final class Treasury {
         if (asset == Assets.MARGIN_ASSET && margin.isUnpriced(account)) {
             return RejectReason.StaleIndex;
         }
-        return margin.hasFree(account, asset, amount) ? null : RejectReason.InsufficientFunds;
+        return margin.hasFree(account, asset, amount)
+                ? null
+                : breach.of(RejectReason.InsufficientFunds, margin.free(owner, asset), amount);
     }
 
     private boolean controls(int sendersAccount, int account) {

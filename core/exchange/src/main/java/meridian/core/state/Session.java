@@ -205,6 +205,11 @@ public final class Session extends Cursor {
         }
     }
 
+    /** Is not positive if it has some, or no rate limit. */
+    public long nanosUntilAllowance(long nowNanos) {
+        return ordersPerSecond() == 0 ? 0 : get(DUE) - nowNanos - (burst() - 1) * intervalNanos();
+    }
+
     public void restoreAllowance(long nowNanos) {
         set(DUE, Math.min(get(DUE), nowNanos));
     }

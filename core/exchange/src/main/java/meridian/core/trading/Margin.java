@@ -127,6 +127,12 @@ public final class Margin {
         return surplus(account, cash(account.id()));
     }
 
+    /** For a rejection, since {@link #hasFree} is cheaper. */
+    public long free(Account account, int asset) {
+        long unheld = balances.unheld(account.id(), asset);
+        return asset == Assets.MARGIN_ASSET ? Math.min(unheld, aboveInitial(account)) : unheld;
+    }
+
     void addOpen(Ticket ticket, long change) {
         Position position = ticket.position;
         long exposureBefore = position.exposure();

@@ -254,6 +254,9 @@ public final class OrderEntry {
             refusal = instrument
                     .rules()
                     .checkNewDisplay(display, quantity, instrument.lotSize(), mayRest, hasRoom, openOrders.icebergs());
+            if (!hasRoom && refusal == RejectReason.TooManyIcebergs) {
+                return breach.of(refusal, account.maxIcebergs(), account.icebergs() + 1L);
+            }
         }
         if (refusal == null) {
             refusal = checkSlice(instrument, price, display);

@@ -146,12 +146,9 @@ final class Risk {
         if (asset == Assets.MARGIN_ASSET && margin.isUnpriced(ticket.account.id())) {
             return RejectReason.StaleIndex;
         }
-        long unheld = ticket.held.unheld();
-        if (margin.hasFree(ticket.account, asset, unheld, needed)) {
-            return null;
-        }
-        long free = asset == Assets.MARGIN_ASSET ? Math.min(unheld, margin.aboveInitial(ticket.account)) : unheld;
-        return breach.of(RejectReason.InsufficientFunds, free, needed);
+        return margin.hasFree(ticket.account, asset, ticket.held.unheld(), needed)
+                ? null
+                : breach.of(RejectReason.InsufficientFunds, margin.free(ticket.account, asset), needed);
     }
 
     private RejectReason checkOpening(Ticket ticket, long price, long quantity, long hold) {

@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import meridian.client.Decimals;
 import meridian.client.OperatorClient;
 import meridian.client.References;
 import meridian.client.RejectedException;
+import meridian.client.RejectionText;
 import meridian.client.Response;
 import meridian.client.SessionException;
 import meridian.client.query.QueryException;
@@ -125,7 +127,13 @@ public final class MoneyCommands {
         @Override
         public Integer call() {
             Asset asset = Catalogue.lookUp(venue(), listed -> listed.asset(symbol));
-            return move(asset, Decimals.parse(amount, asset.decimals()));
+            try {
+                return move(asset, Decimals.parse(amount, asset.decimals()));
+            } catch (RejectedException e) {
+                LongFunction<String> money = atoms -> Catalogue.money(asset, atoms);
+                throw new OperatorException(
+                        "nothing was moved: " + new RejectionText(money, money, money, money).of(e.rejection()), e);
+            }
         }
 
         abstract int move(Asset asset, long atoms);
