@@ -18,7 +18,7 @@ final class OpenOrders {
     }
 
     void checkRoomForIceberg(Account account) {
-        require(account.icebergs < account.maxIcebergs, RejectReason.TooManyIcebergs);
+        requireAtMost(account.icebergs + 1, account.maxIcebergs, RejectReason.TooManyIcebergs);
         venue.check(venue.icebergs.size() < MAX_ICEBERGS, RejectReason.TooManyIcebergs, Case.VENUE_ICEBERGS_AT_LIMIT);
     }
 

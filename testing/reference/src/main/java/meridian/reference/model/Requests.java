@@ -98,7 +98,7 @@ final class Requests {
                     && order.reduceOnly() == Flag.Yes
                     && order.timeInForce() == TimeInForce.ImmediateOrCancel;
             long aheadNanos = closes ? Numbers.SECOND : Numbers.SECOND / 2;
-            require(session.hasAllowance(venue.nowNanos, aheadNanos), RejectReason.RateLimit);
+            session.checkAllowance(venue.nowNanos, aheadNanos);
             venue.check(
                     closes || session.account == null || session.account.dueNanos - venue.nowNanos <= aheadNanos,
                     RejectReason.RateLimit,

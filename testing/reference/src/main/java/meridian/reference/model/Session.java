@@ -1,6 +1,7 @@
 package meridian.reference.model;
 
 import static meridian.reference.model.Numbers.between;
+import static meridian.reference.model.Rejection.require;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -59,6 +61,8 @@ final class Session {
     /** 0 for a session that has no rate limit. */
     private long intervalNanos;
 
+private long perSecond;
+
     private long dueNanos;
 
     /** By instrument, and then by order ID. Null until there has been one. */
@@ -90,7 +94,7 @@ final class Session {
 
     void setTerms(boolean cancels, long ordersPerSecond, long newBurst, long newFirmBps) {
         cancelOnDisconnect = cancels;
-        burst = newBurst;
+        burst = newBurst; perSecond = ordersPerSecond;
         firmBps = newFirmBps;
         intervalNanos = ordersPerSecond == 0 ? 0 : Numbers.SECOND / ordersPerSecond;
     }
@@ -125,7 +129,11 @@ final class Session {
         return dueNanos - nowNanos <= (isRateLimited() ? (burst - 1) * intervalNanos : aheadIfUnlimitedNanos);
     }
 
-    void spend(int units, long nowNanos) {
+    void checkAllowance(long nowNanos, long aheadIfUnlimitedNanos) {
+ long waitNanos = isRateLimited() ? dueNanos - nowNanos - (burst - 1) * intervalNanos : 0;
+ require(hasAllowance(nowNanos, aheadIfUnlimitedNanos), RejectReason.RateLimit, perSecond, waitNanos); }
+
+void spend(int units, long nowNanos) {
         pay(units * intervalNanos, nowNanos);
     }
 

@@ -2,6 +2,7 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtMost;
 
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.MoveFundsDecoder;
@@ -48,7 +49,7 @@ final class SubAccounts {
                 assetId != Numbers.MARGIN_ASSET || !from.isUnpriced(venue),
                 RejectReason.StaleIndex,
                 Case.UNPRICED_MOVE);
-        require(amount <= from.free(assetId), RejectReason.InsufficientFunds);
+        requireAtMost(amount, from.free(assetId), RejectReason.InsufficientFunds);
         venue.count(Case.FUNDS_MOVED);
         credit(from, assetId, -amount, to);
         credit(to, assetId, amount, from);

@@ -1,6 +1,7 @@
 package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtMost;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -78,7 +79,7 @@ final class Transfers {
         if (account != null && asset.id == Numbers.MARGIN_ASSET) {
             venue.check(!account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_WITHDRAWAL);
         }
-        require(amount <= (account == null ? asset.fees : account.free(asset.id)), RejectReason.InsufficientFunds);
+        requireAtMost(amount, account == null ? asset.fees : account.free(asset.id), RejectReason.InsufficientFunds);
         if (asset.id == Numbers.MARGIN_ASSET && account == null) {
             venue.check(amount <= venue.cover(), RejectReason.VenueShortfall, Case.FEE_WITHDRAWAL_BEYOND_COVER);
         } else {
