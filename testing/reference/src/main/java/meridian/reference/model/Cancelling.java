@@ -178,7 +178,8 @@ final class Cancelling {
             account.cancelsInTenth = 0;
         }
         // A login can log its session out twice, and each time counts as a record.
-cancelledInRecord = 0; mostInRecord = Math.max(1, MAX_PER_RECORD - account.cancelsInTenth);
+        cancelledInRecord = 0;
+        mostInRecord = Math.max(1, MAX_PER_RECORD - account.cancelsInTenth);
         boolean finished = workOn(job);
         venue.countIf(!finished && account.cancelsInTenth > 0, Case.CANCEL_JOB_AFTER_OTHERS_IN_ITS_TENTH);
         account.cancelsInTenth += cancelledInRecord;

@@ -7,6 +7,7 @@ import meridian.protocol.sbe.RejectReason;
 /** Section 9's footprint, heap and room. */
 final class Memory {
     private static final int LARGEST_HEAP = 32_768;
+    private static final long HOLDING_BYTES = 160;
 
     private final Venue venue;
     private Counts counts = new Counts();
@@ -32,7 +33,7 @@ final class Memory {
 
         long footprint() {
             return 650 * mostOrders
-                    + 160 * mostHoldings
+                    + HOLDING_BYTES * mostHoldings
                     + 320 * mostWaiting
                     + 160 * mostTags
                     + 80 * mostExpiring
@@ -110,7 +111,8 @@ final class Memory {
     }
 
     void checkOrder(Order order) {
-        long footprint = after(accepting(order)).footprint();
+        long fromEarlierFills = order.waits() ? 0 : HOLDING_BYTES * Math.max(0, holdings - counts.mostHoldings);
+        long footprint = after(accepting(order)).footprint() - fromEarlierFills;
         venue.countIf(footprint == counts.footprint() && footprint > room(), Case.ORDER_NEEDS_NO_MEMORY);
         int sixteenths = order.account.openOrders >= OpenOrders.LARGE_ACCOUNT ? 14 : 15;
         venue.check(

@@ -65,7 +65,8 @@ final class Prices {
             return;
         }
         instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, instrument.indexObservedNanos);
-        instrument.reference = instrument.index; venue.forgetTrust();
+        instrument.reference = instrument.index;
+        venue.forgetTrust();
         venue.lookAtSources(instrument);
         if (instrument.perpetual) {
             accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);

@@ -61,7 +61,7 @@ final class Session {
     /** 0 for a session that has no rate limit. */
     private long intervalNanos;
 
-private long perSecond;
+    private long perSecond;
 
     private long dueNanos;
 
@@ -94,7 +94,8 @@ private long perSecond;
 
     void setTerms(boolean cancels, long ordersPerSecond, long newBurst, long newFirmBps) {
         cancelOnDisconnect = cancels;
-        burst = newBurst; perSecond = ordersPerSecond;
+        burst = newBurst;
+        perSecond = ordersPerSecond;
         firmBps = newFirmBps;
         intervalNanos = ordersPerSecond == 0 ? 0 : Numbers.SECOND / ordersPerSecond;
     }
@@ -130,10 +131,11 @@ private long perSecond;
     }
 
     void checkAllowance(long nowNanos, long aheadIfUnlimitedNanos) {
- long waitNanos = isRateLimited() ? dueNanos - nowNanos - (burst - 1) * intervalNanos : 0;
- require(hasAllowance(nowNanos, aheadIfUnlimitedNanos), RejectReason.RateLimit, perSecond, waitNanos); }
+        long waitNanos = isRateLimited() ? dueNanos - nowNanos - (burst - 1) * intervalNanos : 0;
+        require(hasAllowance(nowNanos, aheadIfUnlimitedNanos), RejectReason.RateLimit, perSecond, waitNanos);
+    }
 
-void spend(int units, long nowNanos) {
+    void spend(int units, long nowNanos) {
         pay(units * intervalNanos, nowNanos);
     }
 
