@@ -40,3 +40,6 @@ The draft let maintenance rise as far as the old initial rate. But orders lapse 
 | A million orders and cancels at the best price, on the listed tick | 734, 793 and 886 ms |
 | The same on a fifth of that tick | 766 and 798 ms |
 | The same on five times that tick | 815 and 830 ms |
+
+**On a cluster at peak, the 100 ms has not been shown.** One run of `workloads/amendment.toml`, with venue and load on 32 cores, had no violation and shed nothing. But p99 was 44 ms before the amendments, 92 ms on the finer tick and 229 ms on the coarser, and the worst wait was 350 ms.
+The load generator was itself 145 ms late at p99, and market data only 18 ms, which points to the machine. That is a guess until the same workload has been run in turns without its `tick` lines.
