@@ -69,10 +69,9 @@ public final class MassQuotes {
             ticket.pickUp(standing.takeOldest());
             keepOrWithdraw(ticket);
         }
-        readAhead(ticket.session.id(), clientOrderId, book);
         for (int index = 0; index < entries; index++) {
             if (results[index] == 0) {
-                results[index] = enter(ticket, clientOrderId, book.side(sideOf(index)), index);
+                results[index] = enter(ticket, clientOrderId, book.side(index < bids ? Side.Buy : Side.Sell), index);
             }
         }
         responses.quoteAccepted(ticket.session, clientOrderId, request, results);
@@ -133,25 +132,6 @@ public final class MassQuotes {
             cancels.withdraw(ticket, reduction);
             quote.save();
         }
-    }
-
-    private void readAhead(int session, long clientOrderId, Instrument book) {
-        for (int index = 0; index < entries; index++) {
-            if (results[index] == 0) {
-                state.prefetch.expectOrder(
-                        session,
-                        Quotes.orderRef(clientOrderId, index + 1),
-                        book.id(),
-                        sideOf(index),
-                        prices[index],
-                        quantities[index]);
-            }
-        }
-        state.prefetch.run();
-    }
-
-    private Side sideOf(int index) {
-        return index < bids ? Side.Buy : Side.Sell;
     }
 
     private int entryAt(Order quote) {
