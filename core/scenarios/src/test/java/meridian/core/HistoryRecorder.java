@@ -7,12 +7,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.version.KnownVersions;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,6 +28,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Records, once, a generated history on a venue whose nodes have no rules beyond a given version. The file has each
  * record, the state hash and chain after every hundredth, and last a snapshot. Arguments: version, seed, directory.
+ *
+ * <p>With only a directory, it records all that the newest cluster version adds, and replaces any such recording.
  */
 public final class HistoryRecorder implements RecordHandler {
     static final int RECORDS = 20_000;
@@ -44,11 +54,48 @@ public final class HistoryRecorder implements RecordHandler {
     }
 
     public static void main(String[] arguments) throws IOException {
-        int rules = Integer.parseInt(arguments[0]);
-        OutputStream file =
-                Files.newOutputStream(Path.of(arguments[2], fileName(rules)), StandardOpenOption.CREATE_NEW);
+        if (arguments.length == 1) {
+            String name = "history-rules-%d-version-%d.gz".formatted(Core.newestRules(), KnownVersions.ALL.newest());
+            record(Core.newestRules(), mostVariedSeed(), Files.newOutputStream(Path.of(arguments[0], name)));
+        } else {
+            int rules = Integer.parseInt(arguments[0]);
+            record(
+                    rules,
+                    Long.parseLong(arguments[1]),
+                    Files.newOutputStream(Path.of(arguments[2], fileName(rules)), StandardOpenOption.CREATE_NEW));
+        }
+    }
+
+    /** Each seed dwells on a few features. */
+    private static long mostVariedSeed() {
+        return LongStream.range(SequenceGenerator.VERSION_FOUR, SequenceGenerator.VERSION_FOUR + 200)
+                .boxed()
+                .map(seed -> Map.entry(seed, kindsOfOutput(seed)))
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
+    }
+
+    /** A cancel counts once for each reason. */
+    private static int kindsOfOutput(long seed) {
+        Set<List<Integer>> kinds = new HashSet<>();
+        SequenceGenerator[] generator = new SequenceGenerator[1];
+        Core core = new Core((channel, key, number, message, offset, length) -> {
+            int template = Envelope.templateId(message, offset);
+            int reason = template == OrderCancelledDecoder.TEMPLATE_ID
+                    ? message.getByte(offset + HEADER + OrderCancelledDecoder.reasonEncodingOffset())
+                    : 0;
+            kinds.add(List.of(template, reason));
+            generator[0].onOutput(channel, key, number, message, offset, length);
+        });
+        generator[0] = new SequenceGenerator(seed, true, core);
+        generator[0].generateUpTo(RECORDS);
+        return kinds.size();
+    }
+
+    private static void record(int rules, long seed, OutputStream file) throws IOException {
         try (DataOutputStream out = new DataOutputStream(new GZIPOutputStream(file))) {
-            HistoryRecorder recorder = new HistoryRecorder(rules, Long.parseLong(arguments[1]), out);
+            HistoryRecorder recorder = new HistoryRecorder(rules, seed, out);
             recorder.generator.generateUpTo(RECORDS);
             recorder.core.writeSnapshot(out);
         }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import meridian.core.fixture.Cores;
 import meridian.protocol.RecordKind;
@@ -20,16 +22,21 @@ import org.junit.jupiter.params.provider.MethodSource;
  * new version of the rules. See {@link HistoryRecorder} for the format.
  */
 class RecordedHistoryTest {
-    static IntStream versions() {
-        return IntStream.rangeClosed(1, Core.newestRules());
+    /** One for each version of the rules, and one for each later cluster version that has been released. */
+    static Stream<String> recordings() {
+        String[] all =
+                new File("src/test/resources/meridian/core").list((directory, name) -> name.startsWith("history-"));
+        return Stream.concat(
+                        IntStream.rangeClosed(1, Core.newestRules()).mapToObj(HistoryRecorder::fileName),
+                        Stream.of(all))
+                .distinct();
     }
 
     @ParameterizedTest
-    @MethodSource("versions")
-    void aRecordedSequenceGivesTheRecordedHashes(int rules) throws IOException {
+    @MethodSource("recordings")
+    void aRecordedSequenceGivesTheRecordedHashes(String name) throws IOException {
         Core core = new Core(Cores.DEAF);
-        InputStream file = Objects.requireNonNull(
-                getClass().getResourceAsStream(HistoryRecorder.fileName(rules)), "no history is recorded");
+        InputStream file = Objects.requireNonNull(getClass().getResourceAsStream(name), "no history is recorded");
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(file)))) {
             for (int sequence = 1; sequence <= HistoryRecorder.RECORDS; sequence++) {
                 long timeNanos = core.timeNanos() + in.readLong();
