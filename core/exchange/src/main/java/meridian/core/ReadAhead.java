@@ -6,11 +6,16 @@ import meridian.core.wire.CancelRequest;
 import meridian.core.wire.OrderRequest;
 import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Request;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ReplaceStopDecoder;
+import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -21,19 +26,24 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class ReadAhead implements RecordHandler {
     private static final int RECORDS = 64;
     private static final int SLOT_BYTES = Request.MAX_LENGTH;
+    /** Enough for any order or mass quote. Such a record takes several slots. */
+    private static final int LONGEST_HELD = 8 * SLOT_BYTES;
 
     private final RecordHandler next;
     private final Prefetch prefetch;
-    private final byte[] slots = new byte[RECORDS * SLOT_BYTES];
+    private final byte[] slots = new byte[RECORDS * LONGEST_HELD];
     private final UnsafeBuffer payloads = new UnsafeBuffer(slots);
     private final long[] sequences = new long[RECORDS];
     private final long[] timesNanos = new long[RECORDS];
-    private final int[] sessions = new int[RECORDS];
+    private final boolean[] fromNodes = new boolean[RECORDS];
+    private final int[] writers = new int[RECORDS];
+    private final int[] starts = new int[RECORDS + 1];
     private final int[] lengths = new int[RECORDS];
     private final Request header = new Request(slots);
     private final OrderRequest order = new OrderRequest(slots);
     private final CancelRequest cancel = new CancelRequest(slots);
     private final ReplaceRequest replace = new ReplaceRequest(slots);
+    private final LiquidateDecoder proposal = new LiquidateDecoder();
     private int held;
 
     ReadAhead(State state, RecordHandler next) {
@@ -50,15 +60,18 @@ public final class ReadAhead implements RecordHandler {
             DirectBuffer payload,
             int offset,
             int length) {
-        if (kind != RecordKind.REQUEST || length > SLOT_BYTES) {
+        boolean fromNode = kind != RecordKind.REQUEST;
+        if (length > LONGEST_HELD || (fromNode && !isLiquidation(kind, payload, offset, length))) {
             flush();
             next.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             return;
         }
-        Request.copy(payload, offset, length, slots, held * SLOT_BYTES);
+        Request.copy(payload, offset, length, slots, starts[held]);
+        starts[held + 1] = starts[held] + BitUtil.align(Math.max(1, length), SLOT_BYTES);
+        fromNodes[held] = fromNode;
         sequences[held] = sequence;
         timesNanos[held] = timeNanos;
-        sessions[held] = writerId;
+        writers[held] = writerId;
         lengths[held] = length;
         if (++held == RECORDS) {
             flush();
@@ -69,26 +82,32 @@ public final class ReadAhead implements RecordHandler {
         int count = held;
         held = 0;
         for (int index = 0; index < count; index++) {
-            expect(sessions[index], index * SLOT_BYTES);
+            expect(writers[index], starts[index]);
         }
         prefetch.run();
         for (int index = 0; index < count; index++) {
             next.onRecord(
                     sequences[index],
                     timesNanos[index],
-                    RecordKind.REQUEST,
-                    sessions[index],
+                    fromNodes[index] ? RecordKind.SERVICE : RecordKind.REQUEST,
+                    writers[index],
                     payloads,
-                    index * SLOT_BYTES,
+                    starts[index],
                     lengths[index]);
         }
+    }
+
+    private static boolean isLiquidation(RecordKind kind, DirectBuffer payload, int offset, int length) {
+        return kind == RecordKind.SERVICE
+                && length >= Envelope.HEADER_BYTES
+                && Envelope.templateId(payload, offset) == LiquidateDecoder.TEMPLATE_ID;
     }
 
     /** A short or malformed request is read together with whatever else its slot holds, which gives a harmless hint. */
     private void expect(int session, int slot) {
         header.moveTo(slot);
         switch (header.templateId()) {
-            case NewOrderDecoder.TEMPLATE_ID -> {
+            case NewOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.TEMPLATE_ID -> {
                 order.moveTo(slot);
                 prefetch.expectOrder(
                         session,
@@ -102,9 +121,13 @@ public final class ReadAhead implements RecordHandler {
                 cancel.moveTo(slot);
                 prefetch.expectCancel(session, cancel.orderRef());
             }
-            case ReplaceOrderDecoder.TEMPLATE_ID -> {
+            case ReplaceOrderDecoder.TEMPLATE_ID, ReplaceStopDecoder.TEMPLATE_ID -> {
                 replace.moveTo(slot);
                 prefetch.expectReplace(session, replace.orderRef(), replace.price());
+            }
+            case LiquidateDecoder.TEMPLATE_ID -> {
+                proposal.wrap(payloads, slot + Envelope.HEADER_BYTES, 0, LiquidateDecoder.SCHEMA_VERSION);
+                prefetch.expectLiquidation(proposal.accountId(), proposal.instrumentId());
             }
             default -> prefetch.expectSession(session);
         }

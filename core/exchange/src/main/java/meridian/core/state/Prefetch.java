@@ -46,6 +46,8 @@ public final class Prefetch {
     /** Of the new orders. */
     private final Numbers books = new Numbers(REQUESTS);
 
+    private final Numbers liquidated = new Numbers(REQUESTS);
+    private final Numbers liquidatedBooks = new Numbers(REQUESTS);
     // The rows of the orders that a request names, and of those that will be met or cancelled unasked.
     private final Numbers named = new Numbers(REQUESTS);
     private final Numbers met = new Numbers(MOST_ORDERS);
@@ -85,6 +87,12 @@ public final class Prefetch {
         prices[place] = price;
     }
 
+    public void expectLiquidation(int account, int instrument) {
+        wanted.accounts.row(account);
+        liquidated.add(account);
+        liquidatedBooks.add(instrument);
+    }
+
     /** For a request that needs no more, such as one that has been shed. */
     public void expectSession(int session) {
         wanted.sessions.row(session);
@@ -94,10 +102,11 @@ public final class Prefetch {
     public void run() {
         instruments.touchWhole(books);
         wanted.fetch();
-        if (owners.size() > 1) {
+        if (owners.size() + liquidated.size > 1) {
             mostMet = ORDERS * owners.size();
             owners.findAccounts();
             listPlaced();
+            listLiquidated();
             step();
             owners.findBuckets();
             listJoinedRings();
@@ -112,6 +121,8 @@ public final class Prefetch {
         placing.clear();
         changing.clear();
         books.clear();
+        liquidated.clear();
+        liquidatedBooks.clear();
     }
 
     /** After 8 steps, 16, 32 and so on. A walk that then reads twice as many ahead cannot waste much more than it uses. */
@@ -162,6 +173,15 @@ public final class Prefetch {
             if (side != null) {
                 holdings.expect(
                         owners.account(place), side, listArrival(side, prices[place], quantities[place], resting));
+            }
+        }
+    }
+
+    private void listLiquidated() {
+        for (int index = 0; index < liquidated.size; index++) {
+            BookSide side = instruments.peekSide(liquidatedBooks.values[index], 0);
+            if (side != null) {
+                holdings.expect(liquidated.values[index], side, 0);
             }
         }
     }
