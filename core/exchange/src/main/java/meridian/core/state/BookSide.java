@@ -15,12 +15,6 @@ public final class BookSide {
     /** Finds the position of an order on this side, or for spot the balance that it holds some of. */
     final long holdingKey;
 
-    /**
-     * The tick when this copy of the book was made. Levels lie side by side only on that grid. Other prices, which an amendment allows or
-     * leaves behind, have a second ladder, so that no order has to move when the tick changes.
-     */
-    private final long grid;
-
     private byte leftTheGrid;
     private final byte sells;
     private final short heldAsset;
@@ -35,7 +29,6 @@ public final class BookSide {
     BookSide(Instrument instrument, Side side) {
         this.instrument = instrument;
         this.sells = (byte) Sides.sells(side);
-        this.grid = instrument.tickSize();
         this.heldAsset = (short)
                 (instrument.isPerpetual() || side == Side.Buy ? instrument.quoteAsset() : instrument.baseAsset());
         this.holdingKey = instrument.isPerpetual()
@@ -121,13 +114,13 @@ public final class BookSide {
 
     /** Names a price among all books and sides, with better prices lower on each of the two ladders. */
     long rung(long price) {
-        long steps = price / grid;
-        return steps * grid == price ? origin() - signed(steps) : rungOffGrid(price);
+        long steps = price / instrument.grid;
+        return steps * instrument.grid == price ? origin() - signed(steps) : rungOffGrid(price);
     }
 
     /** That of the price itself, or of the next better one on the grid. */
     long rungOnGrid(long price) {
-        return origin() - signed((price + (1 - sells) * (grid - 1)) / grid);
+        return origin() - signed((price + (1 - sells) * (instrument.grid - 1)) / instrument.grid);
     }
 
     long rungOffGrid(long price) {
@@ -152,7 +145,7 @@ public final class BookSide {
     }
 
     long price(long rung) {
-        return rung < OFF_GRID ? Math.abs(rung - origin()) * grid : Math.abs(rung - OFF_GRID - origin());
+        return rung < OFF_GRID ? Math.abs(rung - origin()) * instrument.grid : Math.abs(rung - OFF_GRID - origin());
     }
 
     /** It changes only with the instrument's copies, unless a field is damaged. */
@@ -161,7 +154,7 @@ public final class BookSide {
                 + sells
                 + heldAsset
                 + bandEdge
-                + grid
+                + instrument.grid
                 + (folded(bestPrice) + bestLevel + leftTheGrid - bestSum);
     }
 

@@ -17,6 +17,12 @@ public final class Instrument extends Cursor {
     /** An atom of notional and an atom of fee, for each of the most executions that one order can have. */
     private static final int FRACTIONAL_SLACK = 3_000;
 
+    /**
+     * The tick when this copy of the book was made. Levels lie side by side only on that grid. Other prices, which an amendment allows or
+     * leaves behind, have a second ladder, so that no order has to move when the tick changes.
+     */
+    final long grid;
+
     private final Instruments table;
 
     private final Assets.Fees fees;
@@ -66,6 +72,7 @@ public final class Instrument extends Cursor {
         this.table = table;
         set(QUORUM_UNTIL, Long.MAX_VALUE);
         copyRow();
+        grid = tickSize;
         fees = table.assets.feesOf(quoteAsset);
         bids = new BookSide(this, Side.Buy);
         asks = new BookSide(this, Side.Sell);
@@ -151,9 +158,9 @@ public final class Instrument extends Cursor {
         return this;
     }
 
-    /** Starts bringing what an order needs into the cache, and returns nothing of use. */
+    /** Starts bringing what an order needs into the cache, by a field from each of its lines, and returns nothing of use. */
     long touchWhole() {
-        return touch() + referencePrice + maxPrice + open + bids.bestPrice() + asks.bestPrice();
+        return touch() + referencePrice + tickSize + liveUntilNanos + open + bids.bestPrice() + asks.bestPrice();
     }
 
     public boolean isPerpetual() {

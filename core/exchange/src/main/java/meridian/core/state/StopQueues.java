@@ -93,18 +93,26 @@ public final class StopQueues extends DenseTable {
         return book;
     }
 
-    void setNearest(int queue, long trigger) {
-        int book = queue / PER_BOOK;
-        set(withWaiting.get(book) ? book : insert(book), NEAREST[queue % PER_BOOK], trigger);
-        derive(book);
+    long nearest(int queue) {
+        return figure(NEAREST, queue);
     }
 
-    /** For a queue that an order has left. */
-    void forgetSpentExtreme(int queue) {
-        if (!hasTriggered(queue, figure(NEAREST, queue))) {
-            set(queue / PER_BOOK, EXTREME[queue % PER_BOOK], 0);
-            derive(queue / PER_BOOK);
+    void onJoined(int queue, long trigger) {
+        int book = withWaiting.get(queue / PER_BOOK) ? queue / PER_BOOK : insert(queue / PER_BOOK);
+        if (nearest(queue) == 0 || reaches(queue, nearest(queue), trigger)) {
+            set(book, NEAREST[queue % PER_BOOK], trigger);
+            derive(book);
         }
+    }
+
+    /** @param trigger of the order that is now the first, or 0 */
+    void onNearestLeft(int queue, long trigger) {
+        int book = queue / PER_BOOK;
+        set(book, NEAREST[queue % PER_BOOK], trigger);
+        if (!hasTriggered(queue, trigger)) {
+            set(book, EXTREME[queue % PER_BOOK], 0);
+        }
+        derive(book);
     }
 
     @Override

@@ -96,19 +96,18 @@ public final class Stops extends OrderAttribute {
         long trigger = get(row, TRIGGER);
         set(row, RANK, firstRank(queue) + (StopQueues.rises(queue) ? trigger : TRIGGER.ones() - trigger));
         sorted.add(row);
-        afterChange(queue, order, 1);
+        counts.add(order.account(), order.instrument(), 1);
+        queues.onJoined(queue, trigger);
     }
 
     private void leaveQueue(int row, Order order) {
         sorted.remove(row);
-        afterChange(queueOf(row), order, -1);
-        queues.forgetSpentExtreme(queueOf(row));
-    }
-
-    private void afterChange(int queue, Order order, int change) {
-        counts.add(order.account(), order.instrument(), change);
-        int first = first(queue);
-        queues.setNearest(queue, first == NONE ? 0 : get(first, TRIGGER));
+        counts.add(order.account(), order.instrument(), -1);
+        int queue = queueOf(row);
+        if (get(row, TRIGGER) == queues.nearest(queue)) {
+            int first = first(queue);
+            queues.onNearestLeft(queue, first == NONE ? 0 : get(first, TRIGGER));
+        }
     }
 
     private int first(int queue) {
