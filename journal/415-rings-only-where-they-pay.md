@@ -31,10 +31,26 @@ The price is that making rings for 32,767 orders is one record of some milliseco
 We had expected the new branches to be the cost. The largest part was a rejection's figures. In the crash 3% of requests lack margin, and to say how much is there the core visits all of the account's positions, where the estimate had been enough to refuse.
 That was 3.3% of the profile, and is 2.3% now. So the last line's gain is one or two points by the profile, and the rest of it is noise.
 
+Four later sittings of the crash, with the changes below, were 10, 6, 7 and 3% slower than 0.3.0. **So the crash's deciding thread is about 5% slower, which this machine cannot tell from the mark of 5%.**
+
+## Long records
+
+Any record over 64 bytes ended a batch of reading ahead and got none itself, which was every tagged order, stop, mass quote and liquidation. They now stay in the batch.
+
+| `peak.toml` with a tenth of stops | One sitting | Another |
+|---|---|---|
+| Before | 1,715; 1,709 | 1,497 |
+| Long records stay in the batch | 1,533; 1,561 | 1,457 |
+| That, and a queue's first stop is sought only when that has left | | 1,245; 1,130 |
+
+That is still half as much again as the plain peak. A fifth of it is cache misses in the tree of stops, which nothing reads ahead for.
+
 ## What failed
 
 Fetching the lines around orders during a long sweep's steps, and not after them, gained nothing: 1,081 and 1,110 against 1,091 and 1,116, and in the crash 1,547, 1,457 and 1,434 against the last line above. It is in [experiments](../experiments/core-turns/rings/README.md).
 
 With fewer rings the warm-up no longer had any, so the first real ones discarded the compiled code of every order. It now has an account that gets them.
 
-Reading ahead across liquidations, and scrubbing on another thread, were not tried. By the profiles each might give 2 or 3%.
+Reading ahead across liquidations gained nothing that showed: 1,076 and 1,109 against 1,102 and 1,106 on `twice-the-peak.toml`. Nor did moving a field out of `BookSide`, which by our count had outgrown its cache line. Both stay, since they cost little.
+
+Scrubbing on another thread was not tried. By a witness's profile it might give 1 to 3%.
