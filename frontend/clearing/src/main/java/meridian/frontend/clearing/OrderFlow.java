@@ -122,7 +122,7 @@ final class OrderFlow implements SessionListener {
         for (;
                 !unsent.isEmpty()
                         && session.canSend()
-                        && underway < room.mostUnderway()
+                        && room.allowsMoreThan(underway)
                         && trySend(unsent.element(), logon);
                 sent++) {
             unanswered.add(unsent.remove());
@@ -180,7 +180,7 @@ final class OrderFlow implements SessionListener {
     }
 
     private void setUnderway(int requests) {
-        room.countSenders(Integer.signum(requests) - Integer.signum(underway));
+        room.countUnderway(requests - underway);
         underway = requests;
     }
 

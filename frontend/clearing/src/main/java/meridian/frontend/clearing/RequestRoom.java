@@ -12,15 +12,10 @@ final class RequestRoom {
     private static final int LEAST = 64;
 
     private int kept;
-    private int senders;
+    private int underway;
 
     void countKept(int change) {
         kept += change;
-    }
-
-    /** Of connections that have a request underway. */
-    void countSenders(int change) {
-        senders += change;
     }
 
     int mostKept() {
@@ -28,7 +23,12 @@ final class RequestRoom {
     }
 
     /** A request is underway from when it is passed on until its report has been written to the engine. */
-    int mostUnderway() {
-        return Math.max(LEAST, UNDERWAY_FOR_ALL / Math.max(1, senders));
+    void countUnderway(int change) {
+        underway += change;
+    }
+
+    /** A connection may have twice what is left. So the busy ones end up level, and use what the quiet ones do not. */
+    boolean allowsMoreThan(int ownUnderway) {
+        return ownUnderway < Math.max(LEAST, 2 * (UNDERWAY_FOR_ALL - underway));
     }
 }

@@ -379,7 +379,7 @@ class FixOrdersTest {
         long reports = 0;
         long answered = 0;
         long filled = 0;
-        for (Map<Integer, String> report; !(report = nextReport(trader)).get(35).equals("r"); ) {
+        for (var report = nextReport(trader); !report.get(35).equals("r"); report = nextReport(trader)) {
             assertThat(report).containsEntry(198, Long.toString(++reports));
             if (report.get(150).equals("0") || report.get(150).equals("8")) {
                 assertThat(report).containsEntry(11, Long.toString(answered++));

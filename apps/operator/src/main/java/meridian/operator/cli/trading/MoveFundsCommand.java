@@ -1,11 +1,14 @@
 package meridian.operator.cli.trading;
 
 import meridian.client.Decimals;
+import meridian.client.RejectedException;
 import meridian.client.TraderClient;
 import meridian.client.query.QueryClient;
 import meridian.client.query.ReferenceData.Asset;
+import meridian.operator.OperatorException;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.Venue;
+import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -37,6 +40,11 @@ public final class MoveFundsCommand extends TraderCommand {
             out().printf(
                             "Moved %s from account %d to account %d (sequence %d).%n",
                             catalogue.money(asset.id(), atoms), fromAccountId, toAccountId, sequence);
+        } catch (RejectedException e) {
+            throw e.rejection().reason() == RejectReason.NotPermitted
+                    ? new OperatorException(
+                            "both accounts must be the session's own or its sub-accounts, and the session must be one that may trade [NotPermitted]")
+                    : e;
         }
         return 0;
     }
