@@ -10,7 +10,6 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /** One share's part of a phase's {@link Crowd}, whose orders take the place of some limit orders. Nobody cancels them singly. */
 final class Crowding {
-    private static final double TRIGGER_FACTOR = 0.99;
     private static final double SHARE_OF_LIMIT_ORDERS = 0.25;
     private static final int STOPS_PER_ACCOUNT = 200;
 
@@ -22,6 +21,7 @@ final class Crowding {
     private final Int2IntCounterMap stopsOfTrader = new Int2IntCounterMap(0);
     private Crowd.Kind kind;
     private long left;
+    private double triggerFactor;
     private long trigger;
     private long sent;
 
@@ -37,6 +37,7 @@ final class Crowding {
     void gather(Crowd crowd) {
         kind = crowd == null ? null : crowd.kind();
         left = crowd == null ? 0 : share.size(Math.toIntExact(crowd.orders()));
+        triggerFactor = crowd == null ? 0 : 1 - crowd.triggerPct() / 100;
         trigger = 0;
         stopsOfTrader.clear();
     }
@@ -56,7 +57,7 @@ final class Crowding {
             long beyondMid = (side == Side.Buy ? Market.TICK : -Market.TICK) * random.nextInt(bookLevels);
             request.order(clientOrderId, instrumentId, side, market.mid(instrumentId, priceFactor) + beyondMid, lots);
         } else if (stopsOfTrader.incrementAndGet(trader.number) <= stopsPerTrader) {
-            trigger = trigger == 0 ? market.mid(instrumentId, priceFactor * TRIGGER_FACTOR) : trigger;
+            trigger = trigger == 0 ? market.mid(instrumentId, priceFactor * triggerFactor) : trigger;
             // Those who stop a loss sell to those who take a profit, so nearly all of them trade.
             request.order(clientOrderId, instrumentId, side, trigger, lots);
             request.waitFor(side == Side.Sell ? TriggerKind.Stop : TriggerKind.TakeProfit, TriggerSource.Mark, trigger);

@@ -3,9 +3,9 @@ package meridian.harness.workload;
 import static meridian.harness.workload.WorkloadException.require;
 
 /** Orders that gather on the last book during a phase, and then all act at one moment. */
-public record Crowd(Kind kind, long orders) {
+public record Crowd(Kind kind, long orders, Double triggerPct) {
     public enum Kind {
-        /** They have one trigger, 1% below the mid at which the phase begins. A later phase must take the price there. */
+        /** They have one trigger, {@code triggerPct} below the phase's first mid. A later phase must take the price there. */
         STOPS,
         /** They cross in an auction that lasts as long as the phase. */
         AUCTION
@@ -13,5 +13,7 @@ public record Crowd(Kind kind, long orders) {
 
     public Crowd {
         require(kind != null && orders > 0, "a crowd needs a kind, and orders above 0");
+        triggerPct = triggerPct == null ? 1 : triggerPct;
+        require(triggerPct > 0 && triggerPct < 100, "trigger_pct must be between 0 and 100");
     }
 }
