@@ -107,3 +107,7 @@ A risk replica's deciding thread took 0.70 of a processor there, and a witness's
 Both runs came before 400e5ce7, which removed most of the garbage whose collection stopped that thread for about 8% of the time. Whether that is enough had not been measured when this was written.
 
 If it is not, admission could follow the slower risk replica. [A patch](../../experiments/slower-risk) does that, but has not been run under load, and lets a slow machine slow the venue. Or the role could skip the changes of orders while it is behind, and read those accounts again later.
+
+## After 0.3.0
+
+It was not enough. Admission now waits for the slower replica too, unless that costs over a third of the pace ([481](../481-a-cheaper-risk-replica.md#waiting-for-the-slower-one)). `SlowRiskTest.soDoesTheSlower` passes, and `evenAtAQuarterOfTheSpeed` shows what is left.
