@@ -25,11 +25,12 @@ These were reasoned, and only the last was built.
 
 ## Mistakes
 
-The outsider's check found all three.
+The outsider's check found all four.
 
 - **Late orders.** A message that found its socket empty was taken as undelayed, so as to follow a clock that is set back. An order that the network had held up looks the same. The difference between the clocks now rises only as far as a TestRequest's round trip proves.
 - **A shed order had no answer.** The desk put a `Shed` into the wrapper and left its length as it was. The core's test had built its own wrapper, and so passed.
 - **A standby site's front end** offered orders only to its own site's desks, whose ports are closed, and went on sending heartbeats. It now tries both sites, and sends the engine away if no desk takes it for 4 s.
+- **Under TLS, QuickFIX/J did not see the answer to its Logon** until more bytes came. A heartbeat had hidden that, but after a new timeline the venue sends nothing more, so the engine never got back. BoringSSL had put its session tickets just before the answer, and now issues none on this port.
 
 ## Checked
 

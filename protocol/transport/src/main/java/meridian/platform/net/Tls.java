@@ -5,9 +5,11 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.internal.tcnative.SSL;
 import java.io.File;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -70,8 +72,20 @@ public final class Tls {
     SSLEngine newEngine(FramedLink link) {
         InetSocketAddress peer = link.remoteAddress();
         return link.accepted
-                ? trust().accepting(link.wire).newEngine(Buffers.ALLOCATOR)
+                ? newServerEngine(link.wire)
                 : trust().connecting().newEngine(Buffers.ALLOCATOR, peer.getHostString(), peer.getPort());
+    }
+
+    /**
+     * BoringSSL sends its session tickets together with the first answer, and QuickFIX/J leaves what follows a ticket unread until more comes.
+     * So the port for FIX issues none (journal/450).
+     */
+    private SSLEngine newServerEngine(Wire wire) {
+        SSLEngine engine = trust().accepting(wire).newEngine(Buffers.ALLOCATOR);
+        if (wire == Wire.RAW && engine instanceof ReferenceCountedOpenSslEngine boring) {
+            SSL.setOptions(boring.sslPointer(), SSL.SSL_OP_NO_TICKET);
+        }
+        return engine;
     }
 
     static SslContextBuilder client(File authority) {

@@ -68,6 +68,7 @@ class FixSampleTest {
 
             Map<String, String> trading = new HashMap<>(settings);
             trading.putAll(settingsIn(Files.readAllLines(Path.of("../../docs/fix.md"))));
+            trading.put("HeartBtInt", "3600"); // The answer to a Logon must arrive with nothing behind it.
             try (StockTrader trader = new StockTrader(address, 10, PASSWORD, directory, trading).loggedOn()) {
                 trader.send("35=q|11=all|530=7");
                 trader.expect("35=r|11=all|531=7|533=0");
