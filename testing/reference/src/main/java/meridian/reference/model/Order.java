@@ -114,8 +114,8 @@ final class Order {
     void setReservation(Venue venue) {
         heldFeeBps = instrument.takerFeeBps;
         reservedMark = buys() ? Math.min(price, instrument.mark()) : Math.max(price, instrument.mark());
-        if (instrument.perpetual && mayRest()) {
-            long room = Numbers.bps(reservedMark, session.firmBps);
+        if (instrument.perpetual) {
+            long room = mayRest() ? Numbers.bps(reservedMark, session.firmBps) : 0;
             long firm = buys() ? reservedMark - room : reservedMark + room;
             reservedMark = instrument.clampPrice(firm);
             venue.countIf(room > 0, Case.FIRM_ORDER);
