@@ -33,8 +33,10 @@ Moving the witnesses first would shorten that, but every order would then cross 
 | 4,000 a second and 8,000 sessions | Shared | The same | 7.1 and 10.2 s: failed |
 | | Shared | All five | 10.3 and 11.7 s: failed. The load's thread waited for a processor 50 to 90% of the time |
 | | Shared, but one kept for the load | All five | 1,425 ms, with 4 orders shed. The standby was up to 1,669 ms behind: failed |
+| 100,000 a second and 20,000 sessions | 32, quiet | All five | 729 ms, with nothing shed: passed |
 
 So the shared runs, which we first took for a copy of the quiet machine's failure, showed only starvation. In the runs whose findings we saw, the checker found nothing lost or wrong.
+The benchmark has no recording of the operator's session that gives `move`, so it always reports that session's first request and response, and prints FAILED. The script accepts those two findings and no other.
 
 ## The lag at peak
 
