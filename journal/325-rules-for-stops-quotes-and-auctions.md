@@ -1,6 +1,6 @@
 # 325: Rules for stops, tags, amendments, quotes and auctions
 
-This is a design for the cluster version after 0.3.0, which is version 4. Nothing here is built, and no model has tried it. It is written in the manner of [the rules](../docs/rules.md), whose section numbers it uses, and should move there as each part is built.
+This is a design for the cluster version after 0.3.0, which is version 4. It was the draft, and what was built differs from it, as entries [400](400-version-4-on-the-wire.md) and later explain. It is written in the manner of [the rules](../docs/rules.md), whose section numbers it uses.
 Checks run in the order given, and the first that fails gives the reason in brackets. Whatever is not mentioned stays as it is. Templates and field positions are left to the schema.
 
 ## 0. What the parts share

@@ -16,3 +16,5 @@ Found by: the tester who ran the workloads at full size, at c2afe8e.
 ## Still open
 
 No roll of the binaries has been shown to keep the 2 s at peak. The check is `./meridian bench workloads/upgrade-at-peak.toml`, which is too large for a build.
+
+`workloads/release-at-peak.toml`, which rolls from 0.3.0, [failed its one run](../403-from-the-real-release.md#the-failures), on a starved host.
