@@ -30,6 +30,7 @@ A million on one book took ten times as long in all, and the longest warm record
 The first stop to be placed cost 350 ms as well, by discarding compiled code. A fixed share of a core is too much for a venue that has less than that to spare. So a witness now sends a `Proceed` only once it has applied its last, which queues with the orders, or after 50 ms.
 
 **The mark is still not shown.** With that pace, on a host that withheld 17 s of processor time, `stops.toml` had a p99 of 161, 639 and 606 ms in its three measured phases, and shed 1.1%. `auction.toml` had 79, 250 and 75 ms, and shed nothing. Each is one run, and no answer was wrong.
+A later run of `stops.toml`, at ec0d63de, shed nothing, and its worst wait was 238 ms. The p99 of the three seconds of the release was 205, 223 and 109 ms.
 `stops.toml` does not isolate the stops, since its fall moves every book. With the core alone and no stops at all, that fall gave 2.6 times the fills and about 40% more processor time. `stops-alone.toml` was added for that reason.
 
 ## Attributes
