@@ -34,6 +34,25 @@ Scenarios try what their writer has thought of. So the model was written from `d
 
 Four of these first showed after ten million records had agreed. So the build's 100 seeds are no substitute for a long run before a release.
 
+## The long run
+
+Commit 070b8446, with seeds 1,001 to 2,000, which no earlier run had used: 100,758,536 records and no disagreement.
+
+| What came up | Times |
+|---|---|
+| Released stops that executed; that were refused | 241,963; 210,627 |
+| Partners cancelled | 101,916 |
+| Duplicate tags; tags forgotten | 108,489; 493,768 |
+| Buys by amount | 130,250 |
+| Amendments of a book | 58,238 |
+| Quotes that stayed or were reduced; quotes pulled | 249,081; 3,464,635 |
+| Orders ended by a timer; by their own time | 1,741,232; 2,044,500 |
+| Executions in auctions; auctions counted again | 445,067; 233 |
+| Replaces by FIX | 27,406 |
+| Requests outside their sender's roles; fees lowered by a tier; moves of funds | 211,558; 1,339,121; 178,484 |
+| Rollbacks; promotions; requests rejected as poisoned | 2,843; 1,181; 46,612 |
+| The rarest: a tick at its limit of expiries | 139 |
+
 ## Not done
 
 Nobody has measured how many wrong boundaries the sequences would miss, as moving each of the model's comparisons by one would. The counts show only that each outcome occurs.

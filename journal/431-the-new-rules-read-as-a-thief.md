@@ -31,4 +31,7 @@ The rule had promised only that an account which met its *initial* margin stays 
 - **It did not find the revived orders** in the same 15 million, though it may amend margins. That theft needs an initial rate of over twice the maintenance rate, a lapsed order that no index price has cancelled, and a loss elsewhere.
   Reading found more than searching did.
 
+On the mended code, at commit f3ee61a1, 100,032,765 steps and 400 sieges found nothing. Three planted defects were each found within 3,000 steps: a release that skips risk, a quote that does, and a rebate above the taker's fee.
+They are crude ones, and show only that the judges see the new paths.
+
 What is left, and accepted, is in [solvency.md](../docs/solvency.md#where-this-ends).
