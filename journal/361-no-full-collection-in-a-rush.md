@@ -5,7 +5,7 @@
 In 20 s of the fall of `crash.toml`, replicas stopped four times, for 77 to 192 ms. A p99 of 25 ms over a fall of 30 s allows about 300 ms of stalls in all, catching up included.
 The JVMs' logs of safepoints showed full collections. We guessed at the code cache, and then at the heap being resized. The replicas' own logs showed that `HeapKeeper` had asked for them.
 
-It collects once the heap has grown by about 200 MB more than the state has ([027](027-where-a-replicas-memory-goes.md)). That was reasoned to happen every few hours. In a crash a risk replica got there every 10 to 20 s, and each collection freed 120 to 320 MB.
+It collects once the heap has grown by about 200 MB more than the state has ([027](027-where-the-memory-goes.md)). That was reasoned to happen every few hours. In a crash a risk replica got there every 10 to 20 s, and each collection freed 120 to 320 MB.
 A profile of allocations at a twelfth of the size showed little garbage in a witness, so we take most of a witness's to be buffers outgrown in a backlog. That was not confirmed at full size.
 
 ## Options

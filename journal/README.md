@@ -287,10 +287,39 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [233](233-the-web-server-is-a-client.md) The web server is a client of the venue
 - [390](390-one-fix-session-layer.md) One FIX session layer
 
-## Designs that are not built yet
+## Release 0.4.0: orders, controls, the web, FIX, a standby and separate machines
 
 - [325](325-rules-for-stops-quotes-and-auctions.md) Rules for stops, tags, amendments, quotes and auctions
 - [373](373-no-standby-site-in-0-3-0.md) No standby site in 0.3.0
+- [400](400-version-4-on-the-wire.md) Version 4 on the wire
+- [401](401-mass-quotes.md) Mass quotes
+- [402](402-void-orders.md) Protection, timers and expiry: void at once, cancelled at a pace
+- [403](403-from-the-real-release.md) Upgrading from the real 0.3.0
+- [410](410-follow-up-work.md) Follow-up work, and where an order's new attributes live
+- [411](411-stops-and-pairs.md) Stops and pairs
+- [412](412-auctions.md) Auctions
+- [415](415-rings-only-where-they-pay.md) Rings only where they pay, and what version 4 cost
+- [420](420-a-key-is-a-session.md) An API key is a session
+- [421](421-where-tags-live.md) Where tags live, and for how long
+- [422](422-a-new-tick-moves-no-order.md) A new tick moves no order
+- [430](430-the-model-of-version-4.md) The model of cluster version 4
+- [431](431-the-new-rules-read-as-a-thief.md) The new rules, read as a thief
+- [440](440-web-servers-take-turns-at-a-key.md) Web servers take turns at a key's session
+- [441](441-following-an-account.md) Following an account
+- [442](442-pages-of-an-accounts-history.md) Pages of an account's history
+- [443](443-orders-among-ten-thousand-subscribers.md) Orders among ten thousand subscribers
+- [450](450-fix-order-entry.md) FIX order entry
+- [451](451-a-flood-of-fix-orders.md) A flood of FIX orders
+- [452](452-roles-tiers-and-sub-accounts.md) Staff roles, fee tiers and sub-accounts
+- [460](460-a-hot-standby-site.md) A hot standby site in the same cluster
+- [461](461-which-site-is-the-venue.md) Which site is the venue
+- [462](462-a-move-over-a-long-link.md) A move over a long link
+- [463](463-zones-in-the-client.md) Zones in the client, and spreading out again
+- [470](470-taking-thirteen-fixes-out-again.md) Taking thirteen fixes out again
+- [480](480-the-target-on-separate-machines.md) The target on separate machines
+- [481](481-a-cheaper-risk-replica.md) A cheaper risk replica, and waiting for the slower one
+- [482](482-figures-of-0-4-0-on-one-machine.md) Figures of 0.4.0 on one machine
+- [483](483-release-0-2-0-on-separate-machines.md) What gave way on separate machines in release 0.2.0
 
 ## The build, and the check of the promises
 
