@@ -81,3 +81,7 @@ The desks and the load take 15 processors, nearly all for sockets, and the threa
 - That `liquidations.toml` took minutes to open its positions because only 128 holders logged in at once. With 2,048 it still took 148 s, and the cause was not found.
 - That a machine with other work on it could compare layouts. Its call trees were good, and its latencies were useless.
 - Our script first gave release 0.2.0 a fifth of the new rate. For a report with no `executed_rate` it took the orders that the library refused off a rate that already lacked them. The true ratio is 2.0.
+
+## A shortened failover
+
+`failover.toml` at 35% of its length passed at d6046fef. The worst wait was 108 ms when the leader was killed, 565 when it was paused, 272 when it was cut off, 55 when it handed over, and 1,542 when a front end was killed.
