@@ -16,6 +16,13 @@ A workload's name stands for `experiments/venue-profile/profile.py workloads/NAM
 | ae1f0b60 | `crash.toml` | **Failed**: 66 `RISK_BEHIND`, 24 `LOAD_LATE` | 224,273/s executed, 22.75% shed, p99 1,524 ms, worst 2,342 ms | 21 s |
 | 0.3.0 | `crash.toml` | **Failed**: 66 `RISK_BEHIND`, 2 `LATE_OUTCOME` | 215,823/s executed, 25.25% shed, p99 1,229 ms, worst 2,146 ms, 102.1 µs a request. risk-2 was 3.9 s behind | 30 s |
 | ec0d63de | `crash.toml` | **Not shown**: 5 `LOAD_LATE` | 230,015/s executed, 21.06% shed, p99 1,286 ms, worst 2,113 ms, 94.7 µs a request | 62 s |
+| 0.3.0 | `crash.toml` | **Failed**: 327 `RISK_BEHIND`, 60 `LATE_OUTCOME` | 156,117/s executed, 44.23% shed, p99 2,327 ms, worst 3,997 ms, 97.1 µs a request. risk-2 was 8.0 s behind | 205 s |
+| 718dc2c5 | `crash.toml` | **Failed**: 26 `RISK_BEHIND`, 2 `LATE_OUTCOME` | 198,251/s executed, 30.55% shed, p99 1,491 ms, worst 2,490 ms, 107.7 µs a request. risk-1 was 2.6 s behind | 99 s |
+| 718dc2c5 | `crash.toml` | **Failed**: 13 `RISK_BEHIND`, 2,577 `LATE_OUTCOME` | 198,235/s executed, 30.54% shed, p99 1,425 ms, worst 2,801 ms, 106.9 µs a request. risk-1 was 2.2 s behind | 124 s |
+
+The one pair of runs at peak is within 5%. The crash's runs do not settle that, because the host withheld so much, and so unevenly. Their executed rates are those of the busiest phase.
+The new build executed more than 0.3.0 in each comparison, but its time a request was 7% lower in the first and 10 to 11% higher in the second.
+No run of the crash passed. 7ffe3de7 was meant to end `RISK_BEHIND`, which came back in two of the three runs after it.
 
 ## The upgrade at peak
 
@@ -41,6 +48,7 @@ The host withheld nearly a fifth of the machine, against at most 21 s in each of
 | ec0d63de | `./meridian bench experiments/quotes/by-quotes.toml` | Passed | 29,910 quotes/s of ten orders, p99 6.0 ms, 361.3 µs a quote. Processors: orders 1.28, sequencers 2.51, matching 2.58, risk 1.84, load 1.02 | 1 s |
 | ec0d63de | `./meridian bench experiments/quotes/by-replaces.toml` | Passed | 300,014 replaces/s, p99 5.6 ms, 37.8 µs a replace. Processors: orders 2.40, sequencers 2.39, matching 2.19, risk 1.80, load 2.23 | 1 s |
 | ade83429 | `frontend/web/measure` | Passed | The web front end adds 0.44 ms at the median and 0.72 ms at p99 | 34 s* |
+| 718dc2c5 | `experiments/fix-orders/run.sh '16 10000 10' '1 100 10' '16 10000 10' '16 50000 10'` | **Unfinished** | Median, p99 and worst: 6.8, 111 and 178 ms; 2.7, 6.7 and 34 ms; 2.9, 6.8 and 23 ms. The step of 50,000/s had printed nothing when the whole was cut off at 110 s | 80 s* |
 
 "Passed" is the verdict of the run's checks. It does not mean that p99 stayed within 100 ms: it did not while stops triggered, the auction uncrossed or ticks changed.
 
@@ -52,3 +60,5 @@ The host withheld nearly a fifth of the machine, against at most 21 s in each of
 | ae1f0b60 | `testing/standby/lag workloads/peak.toml` | **Failed** | 14% shed, p99 5.5 s; the standby was behind by 65 ms at the median, 1,174 at p99 and 1,548 at worst | 94 s* |
 | ae1f0b60 | The same at 100,000/s with 20,000 sessions, and `MOVE_AT=5000000` | **Failed** | None shed, worst wait 6.4 s; behind by 45, 150 and 352 ms | 131 s* |
 | ec0d63de | That move, with 100 measured seconds and `FRONT_ENDS=2` | **The benchmark failed**: 1 `REQUEST_INVENTED` and 1 `MISSING_RESPONSE`, both of session 99. The script exited with 0 | None shed, p99 426 ms, worst wait 729 ms; behind by 43, 140 and 421 ms | 4 s |
+
+Session 99 is the one through which the script orders the move. The benchmark has no recording of it, so `StandbyLag` expects exactly those two violations.
