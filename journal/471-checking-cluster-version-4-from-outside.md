@@ -51,7 +51,9 @@ Every line that was removed or altered in a test from c211b4db to 718dc2c5 was r
 ## What was not checked
 
 - Nothing ran at peak, or for an hour. The main load was 1,000 to 6,000 requests a second, apart from one surge, and the nodes mostly ran without the optimising compiler.
-- No chaos schedule ran on version 4, where 100 were wanted. It had 2,500 simulated seeds, where 10,000 were.
+- The answer to a shed FIX order has been shown only by `SheddingTest`.
+- Version 4 had 6 chaos schedules, where 100 were wanted, and three of those were late on starved processors. It had 2,500 simulated seeds, where 10,000 were.
+- On the last code, the move back to the first site has no clean run.
 - The two sites had no delay between them, and no site was promoted twice.
 - A web client is not told that history was lost. Its stream is closed as in any outage, so it must fetch its orders again, and an `orderId` that was lost can come to name another order. The judge asks only that the stream is closed.
 - [guarantees.md](../docs/guarantees.md#what-only-tests-check) lists the new promises that only the venue's own tests check.
