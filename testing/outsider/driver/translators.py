@@ -65,7 +65,7 @@ def clearing_cut_off_for_long(trial: Any, cluster: Any, network: Any) -> None:
 
 @act()
 def witnesses_stutter(trial: Any, cluster: Any, network: Any) -> None:
-    """Each stall is about as long as an order's deadline."""
+    """Each stall is long enough for orders to be shed, and too short for all of them to expire."""
     for _ in range(8):
         with trial.outage():
             cluster.pause(cluster("matching"))
