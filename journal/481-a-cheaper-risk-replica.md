@@ -32,5 +32,6 @@ We did not build one more idea, which was to read a maker's changed positions on
 
 We took the third, because a replica that is within 2 s is a promise, and the rate is only a goal. **It is bought by shedding.** In `target.toml` the venue executed about 420,000 a second for 15 s while the faster risk replica had no backlog.
 In `twice-the-peak.toml` it executed 500,000 for 6 s in the same way. No risk replica was 2 s behind in any of the five runs on separate machines. [482](482-figures-of-0-4-0-on-one-machine.md) has the runs on one.
+**There it is only a partial mend:** two runs of three still had one 2.2 and 2.6 s behind, where 0.3.0 had 3.9 and 8.0.
 
 The first form judged a replica only by its last 2 s. One that suddenly ran at a third of the speed then made orders wait 564 ms, where `SlowRiskTest` allows 50. So it is also given up if it makes under two fifths of the other's progress in 400 ms.
