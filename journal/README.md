@@ -316,6 +316,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [462](462-a-move-over-a-long-link.md) A move over a long link
 - [463](463-zones-in-the-client.md) Zones in the client, and spreading out again
 - [470](470-taking-thirteen-fixes-out-again.md) Taking thirteen fixes out again
+- [471](471-checking-cluster-version-4-from-outside.md) Checking cluster version 4 from outside
+- [472](472-runs-of-the-check-of-version-4.md) Runs of the check of version 4
 - [480](480-the-target-on-separate-machines.md) The target on separate machines
 - [481](481-a-cheaper-risk-replica.md) A cheaper risk replica, and waiting for the slower one
 - [482](482-figures-of-0-4-0-on-one-machine.md) Figures of 0.4.0 on one machine
