@@ -44,3 +44,8 @@ These are all the runs of [the check](471-checking-cluster-version-4-from-outsid
 | 718dc2c5 | `witnesses-stutter annex=1 fix=1 rate=6000 sessions=200 relays=1 seed=4705 read_back_percent=10` | **Broken:** `annex-late`, `annex-unanswered`, `disconnected`, `drop-copy-late`, `feed-late`, `late`, `query-late`, `rejected-in-calm`, `unanswered`, `unserved` | All nodes had one processor, which other work also used, so that FIX orders would be shed. None was reported so, and the backlog never drained |
 | 718dc2c5 | `standby seed=4713` | **Broken:** `annex-late`, `annex-stream-gap`, `annex-unanswered`, `annex-web-late`, `annex-wrong-report`, `drop-copy-late`, `feed-late`, `late`, `not-logged-out`, `query-late`, `unserved` | Readers were late as before, and the first move's worst wait was 0.9 s. Other work filled the processors as the second move ended. The venue then stayed minutes behind until the load stopped, and the web and FIX clients had left before their last news. Whether it would have kept up otherwise was not shown |
 | 718dc2c5 | `chaos --seed 471001 --runs 8` | **3 of 6 passed** | Starved, the last three were late, by up to 23 s, with no wrong answer. It was then stopped |
+
+## Seed 4713 on free processors
+
+`standby seed=4713` was run once more, on the same product code and with 32 free processors, to see whether starvation explained its failure. The two moves' worst waits were 88 and 76 ms.
+It still **failed**, as earlier runs had, because drop copy took 2.6 s and the web API's reads were late while the standby was cut off.
