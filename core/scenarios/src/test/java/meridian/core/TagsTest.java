@@ -55,12 +55,12 @@ class TagsTest {
     }
 
     @Test
-    void aTagOutlivesItsOrderByFiveMinutesInWhichTheVenueRuns() {
+    void aTagOutlivesItsOrderByTwoMinutesInWhichTheVenueRuns() {
         bob.sells(2).at(100);
         alice.buys(5).tagged("a").atMarket();
         exchange.send.advance(3_600 * SECOND);
         exchange.send.tick();
-        tickFor(300);
+        tickFor(120);
 
         OwnOrderView ended = tagged(exchange.core, "a");
         assertThat(List.of(ended.quantity(), ended.filledQuantity(), ended.filledValue()))

@@ -20,7 +20,9 @@ import meridian.protocol.sbe.TimeInForce;
  * the record that took it. It keeps what became of its order, which is all that a client who has lost an outcome can ask for.
  */
 public final class Tags extends PooledTable {
-    private static final long KEPT_NANOS = 300_000_000_000L;
+    /** Twice as long as a copy of a request can stay good, in the web API or over FIX. */
+    private static final long KEPT_NANOS = 120_000_000_000L;
+
     private static final int FORGOTTEN_PER_TICK = 10_000;
 
     private static final Layout LAYOUT = Layout.chained("orderTag", 16);

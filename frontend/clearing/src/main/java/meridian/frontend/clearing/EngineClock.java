@@ -21,7 +21,7 @@ final class EngineClock {
     private static final long TEST_INTERVAL_NANOS = SECONDS.toNanos(5);
 
     /** Within the time for which the venue remembers the ClOrdID of an order that has ended. */
-    private static final long REMEMBERED_MILLIS = MINUTES.toMillis(4);
+    private static final long REMEMBERED_MILLIS = MINUTES.toMillis(1);
 
     private static final long LONG_AGO_MILLIS = DAYS.toMillis(1);
 

@@ -189,7 +189,7 @@ class FixOrdersTest {
             alice.send("35=D|97=Y|11=a" + BUY);
             alice.send("35=D|97=Y|11=a" + BUY);
             alice.send("35=D|11=a" + BUY);
-            alice.send("35=D|97=Y|11=forgotten|60=" + time(-600) + BUY);
+            alice.send("35=D|97=Y|11=forgotten|60=" + time(-90) + BUY);
             alice.send("35=q|11=m|530=7");
             alice.expect(
                     "11=a|150=0",

@@ -200,15 +200,15 @@ final class Backlogs {
             return;
         }
         byte[] tag = extendedOrders.newTag();
-        for (int second = 0; second < 304; second++) {
-            if (second == 0 || second > 298) {
+        for (int second = 0; second < 124; second++) {
+            if (second == 0 || second > 118) {
                 tape.request(
                         trader.sessionId(),
                         extendedOrders
                                 .oneLot(market, Side.Sell, TimeInForce.ImmediateOrCancel, market.mid)
                                 .putTag(tag, 0));
             }
-            tape.nowNanos += second == 300 ? 1 : 1_000 * Tape.MILLISECOND + (dice.oneIn(500) ? 1 : 0);
+            tape.nowNanos += second == 120 ? 1 : 1_000 * Tape.MILLISECOND + (dice.oneIn(500) ? 1 : 0);
             tape.sendEmpty(RecordKind.TICK, 0);
         }
         operators.setStatus(market, InstrumentStatus.Delisted);

@@ -14,7 +14,7 @@ import meridian.protocol.sbe.RejectReason;
 
 /** Clients' own names for their orders (section 13). */
 final class Tags {
-    private static final long KEPT_NANOS = 300 * Numbers.SECOND;
+    private static final long KEPT_NANOS = 120 * Numbers.SECOND;
     private static final int MAX_PER_TICK = 10_000;
 
     private final Venue venue;

@@ -33,7 +33,7 @@ public final class OrdersCommand extends TraderCommand {
     @Option(
             names = "--tag",
             paramLabel = "TAG",
-            description = "Only this order, even if it has ended in the last five minutes.")
+            description = "Only this order, even if it has ended in the last two minutes.")
     private String tag;
 
     @Override
