@@ -12,6 +12,7 @@ import meridian.core.admin.RuleSwitch;
 import meridian.core.admin.Staff;
 import meridian.core.admin.Treasury;
 import meridian.core.admin.VersionSwitch;
+import meridian.core.state.CancelJobs;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Session;
 import meridian.core.state.State;
@@ -104,6 +105,7 @@ final class Requests {
     private final Venue venue;
     private final SweepQuotas sweepQuotas;
     private final OpenOrders openOrders;
+    private final CancelJobs cancelJobs;
     /** The sender, and then the order that it places or names. */
     private final Ticket ticket;
 
@@ -131,6 +133,7 @@ final class Requests {
         this.venue = state.venue;
         this.sweepQuotas = state.sweepQuotas;
         this.openOrders = state.openOrders;
+        this.cancelJobs = state.cancelJobs;
         this.ticket = new Ticket(state);
         this.session = ticket.session;
         this.responses = responses;
@@ -226,7 +229,8 @@ final class Requests {
         }
         int openBefore = openOrders.count();
         RejectReason refusal = dispatch(clientOrderId);
-        boolean usefulCancel = openOrders.count() < openBefore && cancelling;
+        boolean usefulCancel =
+                cancelling && (openOrders.count() < openBefore || cancelJobs.hasOneBegunBy(venue.sequence()));
         if (barred != null && !usefulCancel) {
             return barred;
         }

@@ -156,7 +156,7 @@ class AuctionsTest {
     }
 
     @Test
-    void aLargeAuctionTakesManyRecordsAndSurvivesASnapshotAndALostOrder() throws IOException {
+    void aLargeAuctionTakesManyRecordsAndSurvivesASnapshotAndAMassCancel() throws IOException {
         Trader buyer = alice.on(PERPETUAL);
         for (int placed = 0; placed < 2_600; placed++) {
             (placed < 2_400 ? buyer : carol.on(PERPETUAL)).buys(1).at(101);
@@ -173,8 +173,10 @@ class AuctionsTest {
         while (exchange.core.wantsToProceed()) {
             send.tick();
         }
+        send.tick();
 
-        assertThat(buyer.size()).isEqualTo(2_407);
+        assertThat(buyer.size()).isEqualTo(2_400);
+        assertThat(carol.on(PERPETUAL).size()).isEqualTo(200);
         assertThat(status(PERPETUAL)).isEqualTo(InstrumentStatus.Open);
     }
 

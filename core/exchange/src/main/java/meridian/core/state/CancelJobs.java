@@ -7,7 +7,7 @@ import meridian.core.store.PooledTable;
 import meridian.core.store.Store;
 import meridian.protocol.sbe.CancelReason;
 
-/** The queue of cancels that were too large for one record. A job's key is the number of the record that began it. */
+/** The queue of cancels that one record could not finish. A job's key is the number of the record that began it. */
 public final class CancelJobs extends PooledTable {
     private static final Layout LAYOUT = new Layout("cancelJob", 4);
     private static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
@@ -25,6 +25,14 @@ public final class CancelJobs extends PooledTable {
 
     public void add(long sequence, int account, int session, int instrument, CancelReason reason) {
         describe(insert(sequence), account, session, instrument, reason.value());
+    }
+
+    public boolean isEmpty() {
+        return oldest == NONE;
+    }
+
+    public boolean hasOneBegunBy(long sequence) {
+        return newest != NONE && key(check(newest)) == sequence;
     }
 
     /** The checked row, or {@code NONE}. */

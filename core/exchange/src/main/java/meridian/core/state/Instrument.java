@@ -338,6 +338,11 @@ public final class Instrument extends Cursor {
         return bids.crosses(bids.bestPrice());
     }
 
+    /** Whether its auction has closed and has more to trade. No order may then leave, or it could set the price and not trade. */
+    public boolean isFrozen() {
+        return status() == InstrumentStatus.Uncrossing && isCrossed();
+    }
+
     public void setStatus(InstrumentStatus status) {
         set(STATUS, status.value());
         refresh();

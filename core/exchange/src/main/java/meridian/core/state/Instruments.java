@@ -230,4 +230,9 @@ public final class Instruments extends DenseTable {
         sides[2 * id] = byId[id].side(Side.Buy);
         sides[2 * id + 1] = byId[id].side(Side.Sell);
     }
+
+    public boolean isFrozen(int id) {
+        Instrument book = find(id);
+        return book != null && book.isFrozen();
+    }
 }

@@ -27,6 +27,13 @@ public final class AuctionClock {
         while ((id = state.instruments.next(InstrumentStatus.Auction, id + 1)) != 0) {
             lookAt(state.instruments.listed(id), state.venue.nowNanos());
         }
+        while ((id = state.instruments.next(InstrumentStatus.Uncrossing, id + 1)) != 0) {
+            Instrument book = state.instruments.listed(id);
+            if (!book.isCrossed() && !counts.isDue(book)) {
+                book.setStatus(InstrumentStatus.Open);
+                feed.updated(book);
+            }
+        }
     }
 
     private void lookAt(Instrument book, long nowNanos) {

@@ -54,10 +54,8 @@ final class AuctionCounts implements FollowUp {
     public int doNext(Instrument book) {
         auction.of(book);
         BookSide bids = book.side(Side.Buy);
-        if (!cancelsNext(bids, bid) && !cancelsNext(bids.opposite(), ask)) {
-            advance(bids, bids.opposite());
-        }
-        return WORK_OF_AN_ITEM;
+        boolean cancelled = cancelsNext(bids, bid) || cancelsNext(bids.opposite(), ask);
+        return cancelled ? WORK_OF_AN_ITEM : advance(bids, bids.opposite());
     }
 
     /** Takes the side's next order in hand, if it has one, and returns whether that was void. */
@@ -65,12 +63,18 @@ final class AuctionCounts implements FollowUp {
         return auction.next(side) != NONE && cancels.ifVoid(side, next.moveTo(auction.next(side)));
     }
 
-    private void advance(BookSide bids, BookSide asks) {
+    /** Returns its work. */
+    private int advance(BookSide bids, BookSide asks) {
         long bidFront = front(bids, bid, 0);
         long askFront = front(asks, ask, Long.MAX_VALUE);
         boolean priced = auction.price() != 0;
-        if (!priced && bidFront >= askFront) {
-            count(auction.total(bids) <= auction.total(asks) ? bid : ask);
+        if (!priced && bidFront >= askFront && auction.total(bids) == auction.total(asks)) {
+            // Each counts only because of the other, which might be void by the next record.
+            count(bid);
+            count(ask);
+            return 2 * WORK_OF_AN_ITEM;
+        } else if (!priced && bidFront >= askFront) {
+            count(auction.total(bids) < auction.total(asks) ? bid : ask);
         } else if (!priced && auction.total(bids) > 0 && auction.total(asks) > 0) {
             long tick = bids.instrument.tickSize();
             long low = Math.max(auction.lastPrice(asks), bidFront);
@@ -86,6 +90,7 @@ final class AuctionCounts implements FollowUp {
             feed.auctionUpdated(bids.instrument, auction, Math.min(wanted, offered), wanted - offered);
             auction.finishCount(venue.nowNanos() + PAUSE_NANOS);
         }
+        return WORK_OF_AN_ITEM;
     }
 
     /** The best price on a side at which something is still unmatched. */

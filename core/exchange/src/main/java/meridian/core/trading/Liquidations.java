@@ -148,9 +148,10 @@ public final class Liquidations {
         Instrument perpetual = state.instruments.find(instrumentId);
         long closed = 0;
         long penalty = 0;
-        boolean cannotWait = cannotWaitForOrders(perpetual);
-        if (cannotWait
-                || massCancels.forLiquidation(account.id()) && !margin.isHealthy(account) && canClose(perpetual)) {
+        boolean cannotWait = account.openOrders() > MassCancels.ORDERS_PER_RECORD && cannotWaitForOrders(perpetual);
+        boolean noneRemains = !cannotWait && massCancels.forLiquidation(account.id());
+        cannotWait = cannotWait || (massCancels.waitsForAuction() && cannotWaitForOrders(perpetual));
+        if (cannotWait || noneRemains && !margin.isHealthy(account) && canClose(perpetual)) {
             closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account.id()));
             Side side = closeout.ticket.order.side();
             close(perpetual, counterparties);
@@ -178,11 +179,9 @@ public final class Liquidations {
         updates.liquidated(account, instrumentId, closed, penalty, paid);
     }
 
-    /** Cancelling a million orders takes seconds. Most records that close cancel none, or many positions would take as long. */
+    /** Cancelling or uncrossing a million orders takes seconds. Most records that close cancel none, or many positions would take as long. */
     private boolean cannotWaitForOrders(Instrument perpetual) {
-        return account.openOrders() > MassCancels.ORDERS_PER_RECORD
-                && canClose(perpetual)
-                && margin.ofPositionsAlone(account.id()).isUrgent();
+        return canClose(perpetual) && margin.ofPositionsAlone(account.id()).isUrgent();
     }
 
     void onTick() {

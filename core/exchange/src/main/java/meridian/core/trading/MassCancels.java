@@ -37,6 +37,8 @@ public final class MassCancels {
     private int budget;
     /** By the last job that was begun, in its own record. */
     private int cancelled;
+    /** Whether the last job that was worked on has only orders on frozen books left, and has some. */
+    private boolean waitsForAuction;
 
     MassCancels(State state, Cancels cancels, Responses responses) {
         this.state = state;
@@ -66,7 +68,7 @@ public final class MassCancels {
             return RejectReason.CancelUnfinished;
         }
         boolean finished = begin(sender.account(), sessionId, request.instrumentId(), CancelReason.MassCancel);
-        if (cancelled == 0 && ifNothing != null) {
+        if (cancelled == 0 && finished && ifNothing != null) {
             return ifNothing;
         }
         responses.massCancelled(sender, clientOrderId, cancelled, !finished);
@@ -85,6 +87,10 @@ public final class MassCancels {
     boolean forLiquidation(int accountId) {
         budget = ORDERS_PER_RECORD;
         return work(accountId, ALL_SESSIONS, ALL_INSTRUMENTS, state.venue.sequence(), CancelReason.Liquidation);
+    }
+
+    boolean waitsForAuction() {
+        return waitsForAuction;
     }
 
     /** Accounts share the tick equally, or a rival could keep anybody's quotes on the book with a large job of its own. */
@@ -143,7 +149,8 @@ public final class MassCancels {
         budget = share - used;
         boolean finished =
                 work(jobs.account(job), jobs.session(job), jobs.instrument(job), jobs.key(job), jobs.reason(job));
-        usedOfShare[jobs.account(job)] = finished ? share - budget : TURN_OVER;
+        boolean turnGoesOn = finished || (waitsForAuction && budget-- > 0);
+        usedOfShare[jobs.account(job)] = turnGoesOn ? share - budget : TURN_OVER;
         return finished;
     }
 
@@ -176,6 +183,13 @@ public final class MassCancels {
 
     /** Returns whether it finished within the budget. */
     private boolean work(int accountId, int sessionId, int instrument, long belowId, CancelReason reason) {
+        waitsForAuction = false;
+        boolean withinBudget = workOnOwner(accountId, sessionId, instrument, belowId, reason);
+        waitsForAuction &= withinBudget;
+        return withinBudget && !waitsForAuction;
+    }
+
+    private boolean workOnOwner(int accountId, int sessionId, int instrument, long belowId, CancelReason reason) {
         // A session that is no trader's has no account.
         if (!account.find(accountId)) {
             return true;
@@ -212,7 +226,15 @@ public final class MassCancels {
     }
 
     private boolean workOnBook(int book, long belowId, CancelReason reason) {
+        if (state.instruments.isFrozen(book)) {
+            waitsForAuction |= hasOrdersOn(book, belowId);
+            return true;
+        }
         budget -= cancels.oldest(account, session.id(), book, belowId, budget, reason);
-        return budget > 0 || state.openOrders.selectOfSession(account, session.id(), book, belowId, 1, null) == 0;
+        return budget > 0 || !hasOrdersOn(book, belowId);
+    }
+
+    private boolean hasOrdersOn(int book, long belowId) {
+        return state.openOrders.selectOfSession(account, session.id(), book, belowId, 1, null) > 0;
     }
 }

@@ -48,7 +48,17 @@ final class Uncrossing implements FollowUp {
 
     @Override
     public int nextDue(int fromBook) {
-        return state.instruments.next(InstrumentStatus.Uncrossing, fromBook);
+        int id = state.instruments.next(InstrumentStatus.Uncrossing, fromBook);
+        while (id != 0 && !isDue(state.instruments.listed(id))) {
+            id = state.instruments.next(InstrumentStatus.Uncrossing, id + 1);
+        }
+        return id;
+    }
+
+    /** Cancels that have waited for the auction come before the opening, which is then left to the next tick. */
+    @Override
+    public boolean isDue(Instrument book) {
+        return book.status() == InstrumentStatus.Uncrossing && (book.isCrossed() || state.cancelJobs.isEmpty());
     }
 
     @Override
@@ -68,10 +78,8 @@ final class Uncrossing implements FollowUp {
         return FollowUps.WORK_OF_A_MEETING;
     }
 
+    /** Both were good when they were counted. They have set the price, so they trade even if they have become void since. */
     private void meet() {
-        if (cancels.ifVoid(bid.side(), bid.order) || cancels.ifVoid(ask.side(), ask.order)) {
-            return;
-        }
         long quantity = Math.min(bid.order.open(), ask.order.open());
         Ticket maker = bid.order.joined() < ask.order.joined() ? bid : ask;
         Ticket taker = bid.order.joined() < ask.order.joined() ? ask : bid;

@@ -86,7 +86,11 @@ public final class VoidCancels {
             if (done % Expiries.READ_AHEAD == 0) {
                 state.expiries.readAhead();
             }
-            cancel(row);
+            ticket.pickUp(row);
+            if (ticket.instrument().isFrozen()) {
+                return;
+            }
+            cancelInHand();
         }
     }
 
@@ -103,12 +107,20 @@ public final class VoidCancels {
     private boolean cancelAllOf(int sessionId, boolean onlyQuotes) {
         account.moveTo(session.moveTo(sessionId).account());
         int book = 0;
+        boolean passedFrozenBook = false;
         while (onlyQuotes ? session.quotes() > 0 : session.openOrders() > 0) {
             if (budget <= 0) {
                 return false;
             }
             book = openOrders.nextBook(account, sessionId, book);
-            invariant(book != 0 && book <= state.instruments.highestRow(), "an index loses no entry");
+            if (book == 0 || book > state.instruments.highestRow()) {
+                invariant(passedFrozenBook, "an index loses no entry");
+                return false;
+            }
+            if (state.instruments.isFrozen(book)) {
+                passedFrozenBook = true;
+                continue;
+            }
             selection.of(order -> true);
             if (onlyQuotes) {
                 openOrders.selectQuotes(account, sessionId, book, budget, selection);
@@ -116,14 +128,14 @@ public final class VoidCancels {
                 openOrders.selectOfSession(account, sessionId, book, state.venue.sequence(), budget, selection);
             }
             for (int left = selection.close(); left > 0; left--) {
-                cancel(selection.takeOldest());
+                ticket.pickUp(selection.takeOldest());
+                cancelInHand();
             }
         }
         return true;
     }
 
-    private void cancel(int row) {
-        ticket.pickUp(row);
+    private void cancelInHand() {
         cancels.cancel(ticket, Responses.UNSOLICITED, voids.whyEnded(ticket.order));
         budget--;
     }

@@ -1,6 +1,7 @@
 package meridian.reference.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Section 16: one search for an auction's price, an order at a time. */
 final class AuctionCount {
@@ -52,33 +53,39 @@ final class AuctionCount {
         return price == 0 ? 0 : bids.total - asks.total;
     }
 
-    void doItem(Cancelling cancelling) {
+    /** Returns its work. */
+    int doItem(Cancelling cancelling) {
         for (Tally tally : List.of(bids, asks)) {
             Order next = tally.side.nextToCount;
             if (next != null && next.voidReason(venue) != null) {
                 venue.count(Case.VOID_IN_COUNT);
                 cancelling.cancel(next, next.voidReason(venue));
-                return;
+                return 1;
             }
         }
         if (price == 0) {
-            seekPrice();
-            return;
+            return seekPrice();
         }
         for (Tally tally : List.of(bids, asks)) {
             if (tally.side.nextToCount != null && tally.side.nextToCount.crosses(price)) {
                 tally.countNext();
-                return;
+                return 1;
             }
         }
         finished = true;
+        return 1;
     }
 
-    private void seekPrice() {
+    private int seekPrice() {
         long bid = bids.front(asks);
         long ask = asks.front(bids);
         if (ask != 0 && bid >= ask) {
-            (bids.total <= asks.total ? bids : asks).countNext();
+            long smaller = Math.min(bids.total, asks.total);
+            List<Tally> behind = Stream.of(bids, asks)
+                    .filter(tally -> tally.total == smaller)
+                    .toList();
+            behind.forEach(Tally::countNext);
+            return behind.size();
         } else if (bids.total > 0 && asks.total > 0) {
             long low = Math.max(asks.lastPrice, bid);
             long high = ask == 0 ? bids.lastPrice : Math.min(bids.lastPrice, ask);
@@ -86,5 +93,6 @@ final class AuctionCount {
         } else {
             finished = true;
         }
+        return 1;
     }
 }

@@ -92,6 +92,12 @@ final class Auctions {
                 beginCount(book);
             }
         }
+        for (Instrument book : venue.instruments.values()) {
+            if (book.status == InstrumentStatus.Uncrossing && !book.isFrozen() && !isCounting(book)) {
+                venue.count(Case.AUCTION_OPENS_AFTER_CANCELS);
+                setStatus(book, InstrumentStatus.Open);
+            }
+        }
     }
 
     /** An item returns its work. Null if none is due. */
@@ -99,7 +105,8 @@ final class Auctions {
         if (isCounting(book)) {
             return () -> count(book);
         }
-        return book.status == InstrumentStatus.Uncrossing ? () -> uncross(book) : null;
+        boolean due = book.isFrozen() || (book.status == InstrumentStatus.Uncrossing && !cancelling.hasJobs());
+        return due ? () -> uncross(book) : null;
     }
 
     private List<Instrument> collecting() {
@@ -127,12 +134,12 @@ final class Auctions {
 
     private int count(Instrument book) {
         Auction auction = book.auction;
-        auction.count.doItem(cancelling);
+        int work = auction.count.doItem(cancelling);
         if (auction.count.finished) {
             auction.nextCountNanos = venue.nowNanos + Numbers.SECOND / 2;
             outputs.auctionUpdate(book, auction.count, auction.endNanos);
         }
-        return 1;
+        return work;
     }
 
     private int uncross(Instrument book) {
@@ -154,11 +161,8 @@ final class Auctions {
     private void meet(Order bid, Order ask, long price) {
         long quantity = Math.min(bid.open, ask.open);
         Order taker = bid.joinedIn > ask.joinedIn ? bid : ask;
-        Order first = bid.voidReason(venue) != null ? bid : ask;
-        if (first.voidReason(venue) != null) {
-            venue.count(Case.VOID_IN_UNCROSSING);
-            cancelling.cancel(first, first.voidReason(venue));
-        } else if (bid.account == ask.account) {
+        venue.countIf(bid.voidReason(venue) != null || ask.voidReason(venue) != null, Case.VOID_IN_UNCROSSING);
+        if (bid.account == ask.account) {
             lose(bid, quantity);
             lose(ask, quantity);
         } else if (wouldPassOpenInterest(bid, ask, quantity)) {

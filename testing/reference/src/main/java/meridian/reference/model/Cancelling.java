@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Side;
 
@@ -33,6 +34,14 @@ final class Cancelling {
             List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, long begunBy) {
         Account account() {
             return sessions.get(0).account;
+        }
+
+        Stream<Order> orders() {
+            return sessions.stream().flatMap(this::ordersOf);
+        }
+
+        Stream<Order> ordersOf(Session session) {
+            return session.ordersOn(instrumentId).filter(order -> order.record() < begunBy);
         }
     }
 
@@ -81,12 +90,20 @@ final class Cancelling {
     <T> void clearAway(List<T> owners, Function<T, List<Order>> ordersOf, Consumer<T> onFinished, int mostWork) {
         int work = 0;
         for (int index = 0; index < owners.size() && work < mostWork; index++) {
+            boolean frozenRemain = false;
             for (Order order : ordersOf.apply(owners.get(index))) {
+                if (order.instrument.isFrozen()) {
+                    frozenRemain = true;
+                    continue;
+                }
                 if (work++ >= mostWork) {
                     venue.count(Case.VOID_ORDERS_LEFT);
                     return;
                 }
                 cancel(order, order.voidReason(venue));
+            }
+            if (frozenRemain) {
+                return;
             }
             onFinished.accept(owners.get(index));
             work += 10;
@@ -137,6 +154,15 @@ final class Cancelling {
                 .anyMatch(job -> instrumentId != ALL_INSTRUMENTS || job.instrumentId == ALL_INSTRUMENTS);
     }
 
+    boolean hasJobs() {
+        return !queue.isEmpty();
+    }
+
+    /** Whether the account has orders, and all of them are on frozen books. */
+    boolean hasOnlyFrozenOrders(Account account) {
+        return isHeld(new Job(account.sessions, true, ALL_INSTRUMENTS, CancelReason.Liquidation, venue.sequence));
+    }
+
     void onTick() {
         long accounts = queue.stream().map(Job::account).distinct().count();
         Map<Account, Integer> used = new HashMap<>();
@@ -149,6 +175,8 @@ final class Cancelling {
                 mostInRecord = before + share - used.getOrDefault(job.account(), 0);
                 if (workOn(job)) {
                     jobs.remove();
+                } else if (cancelledInRecord < mostInRecord && isHeld(job)) {
+                    used.merge(job.account(), 1, Integer::sum);
                 } else {
                     unfinished.add(job.account());
                 }
@@ -189,8 +217,8 @@ final class Cancelling {
     /** Returns whether the job has nothing left. */
     private boolean workOn(Job job) {
         for (Session session : job.sessions) {
-            List<Order> orders = session.ordersOn(job.instrumentId)
-                    .filter(order -> order.record() < job.begunBy)
+            List<Order> orders = job.ordersOf(session)
+                    .filter(order -> !order.instrument.isFrozen())
                     .sorted(BY_INSTRUMENT_THEN_ID)
                     .toList();
             for (Order order : orders) {
@@ -201,7 +229,11 @@ final class Cancelling {
                 cancel(order, job.reason);
             }
         }
-        return true;
+        return job.orders().findAny().isEmpty();
+    }
+
+    private static boolean isHeld(Job job) {
+        return job.orders().findAny().isPresent() && job.orders().allMatch(order -> order.instrument.isFrozen());
     }
 
     private void end(Order order) {

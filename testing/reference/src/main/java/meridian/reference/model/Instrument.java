@@ -141,6 +141,10 @@ final class Instrument {
         return side == Side.Buy ? bids : asks;
     }
 
+    boolean isFrozen() {
+        return status == InstrumentStatus.Uncrossing && isCrossed();
+    }
+
     boolean isCrossed() {
         return bids.best() != null && bids.best().crossed() != null;
     }

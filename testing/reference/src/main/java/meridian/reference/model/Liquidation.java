@@ -146,6 +146,11 @@ final class Liquidation {
         boolean cannotWait =
                 account.openOrders > Cancelling.MAX_PER_RECORD && canClose(account, instrument) && isBelowHalf(account);
         boolean noneRemains = !cannotWait && cancelOrders(account);
+        cannotWait = cannotWait
+                || (!noneRemains
+                        && cancelling.hasOnlyFrozenOrders(account)
+                        && canClose(account, instrument)
+                        && isBelowHalf(account));
         venue.countIf(!noneRemains, Case.LIQUIDATION_LEAVES_ORDERS);
         venue.countIf(account.isHealthy(), Case.LIQUIDATION_ONLY_CANCELS);
 

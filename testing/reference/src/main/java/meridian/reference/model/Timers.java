@@ -66,6 +66,7 @@ final class Timers {
                 PART_WORK);
         List<Order> expired = venue.expiring.stream()
                 .takeWhile(order -> venue.rollingBack || venue.nowNanos > order.expiresAt)
+                .takeWhile(order -> !order.instrument.isFrozen())
                 .limit(PART_WORK)
                 .toList();
         expired.forEach(order -> cancelling.cancel(order, order.voidReason(venue)));
