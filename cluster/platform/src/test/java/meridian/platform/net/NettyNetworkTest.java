@@ -507,7 +507,7 @@ class NettyNetworkTest {
     }
 
     private static ByteBuf batchOf(Link link) throws ReflectiveOperationException {
-        Field batch = FramedLink.class.getDeclaredField("batch");
+        Field batch = BatchingLink.class.getDeclaredField("batch");
         batch.setAccessible(true);
         return (ByteBuf) batch.get(link);
     }

@@ -6,16 +6,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /**
  * One connection as its handler sees it, whatever moves the bytes. It holds no buffer while it is idle. What happens to
  * the socket, sometimes inside a call on the link, is only recorded; the handler hears of it from {@link #report}.
  */
-abstract class FramedLink implements Link {
-    /** A batch is sealed at this size instead of being copied into an ever larger buffer. */
-    private static final int LARGEST_BATCH_BYTES = 256 << 10;
-
+abstract class FramedLink extends BatchingLink {
     private static final int LARGEST_FIRST_FRAME_BYTES = 64 << 10;
 
     /** Twice a client's longest request. An unfinished packet is kept in memory, and strangers come by the thousand. */
@@ -27,9 +23,6 @@ abstract class FramedLink implements Link {
     /** A TLS record costs about as much with one byte in it as with a request, so a poll takes few of one client's. */
     private static final int LARGEST_READ_FROM_TLS_CLIENTS = 8 << 10;
 
-    final NettyClientNetwork network;
-    final Wire wire;
-
     private final LinkHandler handler;
     private final InetSocketAddress remoteAddress;
     final boolean accepted;
@@ -38,13 +31,8 @@ abstract class FramedLink implements Link {
     /** Null without TLS. */
     private final TlsLayer tls;
 
-    /** Null between nodes, whose frames have checksums of their own. */
-    private final BatchSeal seal;
-
     /** Whether the wire has no checksum of its own. */
     private final boolean needsSums;
-    /** Null unless it does, and this side has dialled or insists, or the other has begun. */
-    private PacketSums sums;
 
     /** Beyond loopback the other side must use sums too. */
     private boolean insistsOnSums;
@@ -57,9 +45,6 @@ abstract class FramedLink implements Link {
     private int unreadAtPauseBytes;
     private ByteBuf unread;
     private boolean unreadIsLent;
-    private ByteBuf batch;
-    private int lastBatchBytes;
-    private boolean unflushed;
     private boolean connected;
     private boolean openReported;
     private boolean closeReported;
@@ -80,13 +65,11 @@ abstract class FramedLink implements Link {
             InetSocketAddress port,
             InetSocketAddress remoteAddress,
             boolean accepted) {
-        this.network = network;
-        this.wire = wire;
+        super(network, wire);
         this.handler = handler;
         this.remoteAddress = remoteAddress;
         this.accepted = accepted;
         tls = network.tls().isOn() ? new TlsLayer(this, port) : null;
-        seal = wire == Wire.PEER ? null : new BatchSeal(network.buffers().checksum());
         readAhead = accepted && wire == Wire.SOUP ? new ReadAhead(network.readAheadBudget()) : null;
         needsSums = wire == Wire.SOUP && !network.tls().isOn();
         insistsOnSums = needsSums && accepted && network.isRemote(remoteAddress);
@@ -100,16 +83,6 @@ abstract class FramedLink implements Link {
 
     /** Ends in {@link #onConnected} or {@link #end}, now or later. */
     abstract void startConnecting();
-
-    /** Takes the buffer over. Its bytes may wait for {@link #writeQueued}. */
-    abstract void queue(ByteBuf sealed);
-
-    abstract void writeQueued();
-
-    abstract long sealedBytes();
-
-    /** While this holds, frames may as well gather in one batch. Whoever ends it must then {@link #flush}. */
-    abstract boolean awaitsRoom();
 
     /** What the socket has received and not handed over. */
     abstract int receivedBytes();
@@ -147,125 +120,8 @@ abstract class FramedLink implements Link {
     abstract void closeSocket();
 
     @Override
-    public final void send(DirectBuffer frame, int offset, int length) {
-        if (!Framing.allows(wire, length)) {
-            throw new IllegalArgumentException("a " + wire + " frame cannot be " + length + " bytes long");
-        }
-        if (makeRoom(Framing.prefixBytes(wire) + length)) {
-            int start = batch.writerIndex();
-            Framing.writePrefix(wire, batch, length);
-            append(start, frame, offset, length);
-        }
-    }
-
-    @Override
-    public final void sendPackets(DirectBuffer packets, int offset, int length) {
-        for (int at = offset, end = offset + length; at < end; ) {
-            int bytes = sums == null ? end - at : PacketSums.spanOf(packets, at, end - at);
-            if (!makeRoom(bytes)) {
-                return;
-            }
-            append(batch.writerIndex(), packets, at, bytes);
-            at += bytes;
-        }
-    }
-
-    /** Returns false if nothing can be sent any more. */
-    private boolean makeRoom(int bytes) {
-        if (!isOpen() || endReason != null) {
-            return false;
-        }
-        if (batch != null && batch.readableBytes() + bytes > LARGEST_BATCH_BYTES) {
-            sealBatch();
-            return makeRoom(bytes); // That may have ended the link.
-        }
-        int needed = bytes + BatchSeal.BYTES + (sums == null ? 0 : 2 * PacketSums.BYTES);
-        if (batch == null) {
-            batch = network.buffers().take(Math.max(lastBatchBytes, needed));
-        }
-        unflushed = true;
-        batch.ensureWritable(needed);
-        if (sums != null) {
-            sums.announce(batch, seal);
-        }
-        return true;
-    }
-
-    /** @param start where the frame begins in the batch, with its prefix */
-    private void append(int start, DirectBuffer bytes, int offset, int length) {
-        if (length > 0) {
-            MutableDirectBuffer view = network.buffers().outgoingView();
-            Framing.expose(batch, batch.writerIndex(), length, view);
-            view.putBytes(0, bytes, offset, length);
-            batch.writerIndex(batch.writerIndex() + length);
-        }
-        if (seal != null) {
-            seal.cover(batch, start);
-        }
-        if (sums != null) {
-            sums.addIfDue(batch, seal);
-        }
-    }
-
-    private void sealBatch() {
-        ByteBuf sealed = batch;
-        batch = null;
-        if (sums != null) {
-            sums.finish(sealed, seal);
-        }
-        lastBatchBytes = Math.min(LARGEST_BATCH_BYTES, sealed.writerIndex());
-        if (seal != null) {
-            seal.putOn(sealed);
-        }
-        try {
-            if (tls != null) {
-                encrypt(sealed);
-            }
-            queue(sealed);
-        } catch (IOException e) {
-            sealed.release();
-            end(e);
-        }
-    }
-
-    /** The peer checks it from here on. */
-    private void encrypt(ByteBuf sealed) throws IOException {
-        if (seal != null) {
-            seal.check(sealed);
-        }
-        tls.encrypt(sealed);
-    }
-
-    /** Throws if the batch has changed since it was filled. Neither it nor anything after it may then be written. */
-    final void checkSeal(ByteBuf sealed) throws IOException {
-        if (seal != null && tls == null) {
-            seal.check(sealed);
-        }
-    }
-
-    @Override
-    public final void flush() {
-        if (unflushed && !awaitsRoom() && !network.holdsBack(this)) {
-            writeAll();
-        }
-    }
-
-    private void writeAll() {
-        unflushed = false;
-        if (batch != null) {
-            sealBatch();
-        }
-        writeQueued();
-    }
-
-    @Override
     public final long unreadBytes() {
         return (unread == null ? 0 : unread.readableBytes()) + receivedBytes();
-    }
-
-    @Override
-    public final long queuedBytes() {
-        return (batch == null ? 0 : batch.readableBytes()) + sealedBytes();
     }
 
     @Override
@@ -355,6 +211,17 @@ abstract class FramedLink implements Link {
         return socketPaused || (tls != null && tls.wantsAPause());
     }
 
+    @Override
+    final TlsLayer tls() {
+        return tls;
+    }
+
+    @Override
+    final boolean isHeldBack() {
+        return network.holdsBack(this);
+    }
+
+    @Override
     final boolean hasEnded() {
         return endReason != null;
     }
@@ -384,10 +251,7 @@ abstract class FramedLink implements Link {
             return;
         }
         if (greets && endReason == null) {
-            batch = network.buffers().take(Integer.BYTES);
-            Framing.writePrefix(wire, batch, 0);
-            unflushed = true;
-            flush();
+            sendEmptyFrame();
         }
         onHandshakeDone();
         network.reportSoon(this);
@@ -459,6 +323,7 @@ abstract class FramedLink implements Link {
         }
     }
 
+    @Override
     final void end(Throwable cause) {
         end(cause.getMessage() == null ? cause.toString() : cause.getMessage());
     }
@@ -480,9 +345,7 @@ abstract class FramedLink implements Link {
         if (network.holdsBack(this)) {
             return;
         }
-        if (unflushed) {
-            writeAll();
-        }
+        writeUnflushed();
         if (endReason != null) {
             if (tls != null) {
                 tls.sayGoodbye();
@@ -576,12 +439,8 @@ abstract class FramedLink implements Link {
     final void abandon() {
         endReason = "its network is closed";
         closeReported = true;
-        unflushed = false;
         dropUnread();
-        if (batch != null) {
-            batch.release();
-            batch = null;
-        }
+        dropBatch();
         if (tls != null) {
             tls.release();
         }
