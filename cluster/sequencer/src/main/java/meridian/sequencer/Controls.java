@@ -50,11 +50,15 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 "sealed",
                 "1 while a restart of this process would not need the other sequencers",
                 () -> raft.isSealed() ? 1 : 0);
-        admin.fact("log_ends_at", () -> consensus.logEndSequence().orElse(-1L));
+        admin.fact("log_ends_at", () -> consensus.overrides().logEndSequence().orElse(-1L));
         admin.fact("timeline", () -> Timelines.nameOf(applier.timelines().currentId()));
         admin.fact("members", this::memberNames);
         Standby standby = consensus.standby();
-        admin.readiness("consensus", () -> standby.standsBy() ? standby.whyNotReady() : consensus.whyNotServing());
+        admin.readiness(
+                "consensus",
+                () -> standby.standsBy()
+                        ? standby.whyNotReady()
+                        : consensus.readiness().whyNotServing());
         admin.readiness("stream", () -> standby.standsBy() ? Optional.empty() : applier.whyNotReady());
         admin.action("plan-promotion", this::planPromotion);
         admin.action("promote", this::promote);
@@ -133,14 +137,14 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 .map(name -> named(name.strip(), NodeRole.RELAY))
                 .collect(Collectors.toSet());
         logDecision("put-back, " + (lostRelays.isEmpty() ? "" : "without " + lost + ", ") + reason);
-        long sequence = consensus.putBack(lostRelays);
+        long sequence = consensus.overrides().putBack(lostRelays);
         node.admin().event("override", sequence, "a relay's records have been put back: " + reason);
         return Map.of("sequence", sequence);
     }
 
     /** The record is on disk before the decision takes effect, since the sequence cannot take it while it is down. */
     private void logDecision(String reason) throws IOException {
-        String waiting = consensus.whyNotServing().orElse("serving");
+        String waiting = consensus.readiness().whyNotServing().orElse("serving");
         Files.writeString(
                 node.config().directory().resolve("overrides.log"),
                 Instant.EPOCH.plusNanos(node.clock().epochNanos()) + " asked while " + waiting + ": " + reason + "\n",
@@ -152,7 +156,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
     private Object override(Map<String, String> parameters) throws IOException {
         String reason = required(parameters, "reason");
         logDecision(reason);
-        Position end = consensus.overrideGuard();
+        Position end = consensus.overrides().overrideGuard();
         node.admin().event("override", applier.sequence(), "history is taken to end at " + end + ": " + reason);
         return Map.of(
                 "history_ends_at",

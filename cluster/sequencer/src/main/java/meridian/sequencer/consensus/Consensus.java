@@ -1,14 +1,10 @@
 package meridian.sequencer.consensus;
 
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -19,14 +15,10 @@ import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.links.ReportWantedDecoder;
 import meridian.sequencer.apply.Applier;
-import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.Fingerprints;
-import meridian.sequencer.apply.PutBack;
 import meridian.sequencer.apply.RelayCheck;
-import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.intake.InputRights;
 import meridian.sequencer.intake.Intake;
-import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.PeerFrame;
@@ -39,7 +31,6 @@ import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
 import meridian.sequencer.standby.Standby;
 import meridian.sequencer.standby.Supersession;
-import meridian.stream.block.HistoryEnd;
 
 /** The duty that takes input, replicates it, and keeps an eye on the other members. */
 public final class Consensus implements Duty {
@@ -52,9 +43,7 @@ public final class Consensus implements Duty {
     /** The most entries from one survey to the next that count as idle. Ticks, prices and heartbeats make about three. */
     private static final long QUIET_ENTRIES = 8;
 
-    private static final long FRESH_NANOS = 500_000_000;
-
-    private static final long CLOSE_BEHIND_ENTRIES = 16;
+    static final long FRESH_NANOS = 500_000_000;
 
     private final Node node;
     private final Clock clock;
@@ -74,6 +63,8 @@ public final class Consensus implements Duty {
     private final Intake intake;
     private final Standby standby;
     private final Supersession supersession;
+    private final Readiness readiness;
+    private final Overrides overrides;
     private final boolean hasStandby;
     private final Backlog backlog = new Backlog();
 
@@ -86,9 +77,6 @@ public final class Consensus implements Duty {
     private long announcedTerm;
     private volatile boolean betterReached;
     private volatile long reach;
-
-    /** Guarded by this. */
-    private Checkpoint puttingBack;
 
     public Consensus(
             Node node,
@@ -120,6 +108,20 @@ public final class Consensus implements Duty {
         relays = new RelayCheck(node, network, applier);
         standby = new Standby(node, raft, guard, applier);
         supersession = new Supersession(node, raft, applier);
+        readiness =
+                new Readiness(node, raft, guard, survey, watch, leadership, backlog, applier, peers.forks(), relays);
+        overrides = new Overrides(
+                node,
+                peers,
+                raft,
+                guard,
+                applier,
+                survey,
+                relays,
+                standby,
+                continuity,
+                ratis -> report(ratis, Fingerprints.NO_INDEX, raft.settledLives()),
+                () -> survey.reportsSince(openedNanos));
         hasStandby = node.cluster().hasStandby();
         intake = new Intake(
                 leadership,
@@ -318,155 +320,12 @@ public final class Consensus implements Duty {
         return leadership;
     }
 
-    public Optional<String> whyNotServing() {
-        String shortfall = relays.findingFor(raft.last())
-                .flatMap(RelayCheck.Finding::shortfall)
-                .map(text -> "; " + text)
-                .orElse("");
-        // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
-        Optional<String> doubt = peers.forks().doubt();
-        return whatItWaitsFor()
-                .or(this::whatItHasMissed)
-                .map(reason -> doubt.map(why -> guard.isTrusted() ? why + "; " + reason : why)
-                        .orElse(reason + shortfall));
+    public Readiness readiness() {
+        return readiness;
     }
 
-    private void requireOneHistory() {
-        if (standby.standsBy()) {
-            throw new IllegalStateException(
-                    "it stands by, so the other site may be trading: see docs/runbooks/losing-a-site.md");
-        }
-        peers.forks().doubt().ifPresent(why -> {
-            throw new IllegalStateException(why + ". Settle that first, as the runbook for a lost quorum says");
-        });
-    }
-
-    private Optional<String> whatItHasMissed() {
-        return backlog.isClearedAt(applier.appliedIndex())
-                ? Optional.empty()
-                : Optional.of("catching up with what was sequenced while it was away");
-    }
-
-    private Optional<String> whatItWaitsFor() {
-        RatisServer ratis = raft.server();
-        if (ratis == null) {
-            return Optional.of("opening its Raft log");
-        }
-        int self = node.config().id();
-        Optional<Report> leader = survey.reportsSince(clock.nanoTime() - FRESH_NANOS).stream()
-                .filter(peer -> peer.is(Flag.LEADS) && peer.term() >= ratis.term())
-                .findFirst();
-        if (leader.isPresent() && !leader.get().membership().contains(self)) {
-            return Optional.of("not a member: the leader's `members` action adds it");
-        }
-        if (raft.isDiskStuck()) {
-            return Optional.of("its disk is stuck; " + raft.unsyncedEntries() + " entries wait for it");
-        }
-        if (!guard.isTrusted() || leadership.leadingTerm() != ReplicatedLog.NOT_LEADING) {
-            return guard.whyNotTrusted();
-        }
-        if (leader.isEmpty() || watch.isLeaderless()) {
-            return Optional.of("there is no leader");
-        }
-        long behind = leader.get().last().index() - ratis.last().index();
-        return behind > CLOSE_BEHIND_ENTRIES || !ratis.membership().contains(self)
-                ? Optional.of("catching up with the leader; " + Math.max(behind, 0) + " entries to go")
-                : Optional.empty();
-    }
-
-    /** Returns where history now ends. */
-    public Position overrideGuard() throws IOException {
-        RatisServer ratis = raft.server();
-        if (ratis == null) {
-            throw new IllegalStateException("the Raft log is not open yet");
-        }
-        requireOneHistory();
-        Report own = report(ratis, Fingerprints.NO_INDEX, raft.settledLives());
-        // The guard answers nobody meanwhile, so no vote or report can show the override's effect without its mark.
-        synchronized (guard) {
-            Position end = guard.override(own, survey.reportsSince(openedNanos));
-            continuity.onOverride();
-            return end;
-        }
-    }
-
-    /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */
-    public Optional<Long> logEndSequence() {
-        return relays.findingFor(raft.last())
-                .map(finding -> finding.end().state().sequence());
-    }
-
-    /**
-     * Blocks until this member's history is that of the relay which is ahead of it. Returns the last number. Two checkpoints in one
-     * place would pass for the same history, so only one member may, and if it is asked again it goes on with the first.
-     */
-    public synchronized long putBack(Set<NodeConfig> lostRelays) throws IOException {
-        if (puttingBack == null || !raft.last().isBefore(puttingBack.position())) {
-            RelayCheck.Finding finding = requireBestLogShortOfARelay();
-            RelayChoice choice =
-                    RelayChoice.make(node, finding.allAhead(), lostRelays, applier.timelines(), histories());
-            Checkpoint rebuilt = PutBack.rebuild(node, finding.end(), choice, applier, removedWithABetterLog(finding));
-            if (!requireBestLogShortOfARelay()
-                    .end()
-                    .position()
-                    .equals(finding.end().position())) {
-                throw new IOException("its log has changed meanwhile");
-            }
-            puttingBack = rebuilt;
-            applier.carryOnFrom(rebuilt);
-        }
-        PutBack.awaitInstalled(node, raft, puttingBack);
-        return puttingBack.state().sequence();
-    }
-
-    private Map<String, HistoryEnd> histories() {
-        Map<String, HistoryEnd> byName = new TreeMap<>(Map.of(node.config().name(), applier.historyEnd()));
-        peers.all()
-                .forEach(peer ->
-                        byName.put(node.cluster().node(peer.id()).orElseThrow().name(), peer.history()));
-        return byName;
-    }
-
-    private RelayCheck.Finding requireBestLogShortOfARelay() throws IOException {
-        requireOneHistory();
-        int self = node.config().id();
-        Position last = raft.last();
-        RelayCheck.Finding finding = relays.findingFor(last)
-                .filter(found -> found.relay().isPresent())
-                .orElseThrow(() -> new IOException("no relay is known to hold records that this sequencer lacks"));
-        List<Integer> voters = finding.end().membership().voters();
-        if (!voters.contains(self)) {
-            throw new IOException("this sequencer is not a member");
-        }
-        List<Report> heard = survey.awaitAnswers(MemberSteps.without(voters, List.of(self)));
-        for (int member : voters) {
-            if (member != self && heard.stream().noneMatch(peer -> peer.id() == member)) {
-                throw new IOException(
-                        "sequencer " + member + " does not answer. Start it, if need be with an empty directory");
-            }
-        }
-        for (Report peer : heard) {
-            if (peer.isVoter() && last.isBefore(peer.last())) {
-                throw new IOException("sequencer " + peer.id() + " has a better log than this one");
-            } else if (peer.isVoter() && last.equals(peer.last()) && peer.id() < self) {
-                throw new IOException(
-                        "sequencer " + peer.id() + " has as good a log and a lower ID, so it is the one to ask");
-            }
-        }
-        return finding;
-    }
-
-    /** One that this member takes for a voter, and that knows better. The relay has to have all that its log would give. */
-    private Optional<Report> removedWithABetterLog(RelayCheck.Finding finding) throws IOException {
-        Optional<Report> best = survey.reportsSince(openedNanos).stream()
-                .filter(peer -> finding.end().membership().contains(peer.id()))
-                .filter(peer -> finding.end().position().isBefore(peer.last()))
-                .max(Comparator.comparing(Report::last));
-        if (best.isPresent() && !best.get().is(Flag.RELAY_AHEAD)) {
-            throw new IOException("sequencer " + best.get().id()
-                    + " has a better log than this one, and no relay is known to hold more than that");
-        }
-        return best;
+    public Overrides overrides() {
+        return overrides;
     }
 
     public Timekeeper time() {

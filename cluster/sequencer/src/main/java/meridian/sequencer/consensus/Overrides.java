@@ -1,0 +1,175 @@
+package meridian.sequencer.consensus;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.sequencer.apply.Applier;
+import meridian.sequencer.apply.Checkpoint;
+import meridian.sequencer.apply.PutBack;
+import meridian.sequencer.apply.RelayCheck;
+import meridian.sequencer.apply.RelayChoice;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.rejoin.Position;
+import meridian.sequencer.rejoin.RejoinGuard;
+import meridian.sequencer.rejoin.Report;
+import meridian.sequencer.rejoin.Report.Flag;
+import meridian.sequencer.standby.Standby;
+import meridian.stream.block.HistoryEnd;
+
+/** An operator's ways out of a lost quorum: see {@code docs/runbooks/lost-quorum.md}. For the admin port's threads. */
+public final class Overrides {
+    private final Node node;
+    private final Peers peers;
+    private final RaftMember raft;
+    private final RejoinGuard guard;
+    private final Applier applier;
+    private final Survey survey;
+    private final RelayCheck relays;
+    private final Standby standby;
+    private final Continuity continuity;
+    private final Function<RatisServer, Report> ownReport;
+    private final Supplier<List<Report>> heardSinceOpening;
+
+    /** Guarded by this. */
+    private Checkpoint puttingBack;
+
+    Overrides(
+            Node node,
+            Peers peers,
+            RaftMember raft,
+            RejoinGuard guard,
+            Applier applier,
+            Survey survey,
+            RelayCheck relays,
+            Standby standby,
+            Continuity continuity,
+            Function<RatisServer, Report> ownReport,
+            Supplier<List<Report>> heardSinceOpening) {
+        this.node = node;
+        this.peers = peers;
+        this.raft = raft;
+        this.guard = guard;
+        this.applier = applier;
+        this.survey = survey;
+        this.relays = relays;
+        this.standby = standby;
+        this.continuity = continuity;
+        this.ownReport = ownReport;
+        this.heardSinceOpening = heardSinceOpening;
+    }
+
+    /** Returns where history now ends. */
+    public Position overrideGuard() throws IOException {
+        RatisServer ratis = raft.server();
+        if (ratis == null) {
+            throw new IllegalStateException("the Raft log is not open yet");
+        }
+        requireOneHistory();
+        Report own = ownReport.apply(ratis);
+        // The guard answers nobody meanwhile, so no vote or report can show the override's effect without its mark.
+        synchronized (guard) {
+            Position end = guard.override(own, heardSinceOpening.get());
+            continuity.onOverride();
+            return end;
+        }
+    }
+
+    /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */
+    public Optional<Long> logEndSequence() {
+        return relays.findingFor(raft.last())
+                .map(finding -> finding.end().state().sequence());
+    }
+
+    /**
+     * Blocks until this member's history is that of the relay which is ahead of it. Returns the last number. Two checkpoints in one
+     * place would pass for the same history, so only one member may, and if it is asked again it goes on with the first.
+     */
+    public synchronized long putBack(Set<NodeConfig> lostRelays) throws IOException {
+        if (puttingBack == null || !raft.last().isBefore(puttingBack.position())) {
+            RelayCheck.Finding finding = requireBestLogShortOfARelay();
+            RelayChoice choice =
+                    RelayChoice.make(node, finding.allAhead(), lostRelays, applier.timelines(), histories());
+            Checkpoint rebuilt = PutBack.rebuild(node, finding.end(), choice, applier, removedWithABetterLog(finding));
+            if (!requireBestLogShortOfARelay()
+                    .end()
+                    .position()
+                    .equals(finding.end().position())) {
+                throw new IOException("its log has changed meanwhile");
+            }
+            puttingBack = rebuilt;
+            applier.carryOnFrom(rebuilt);
+        }
+        PutBack.awaitInstalled(node, raft, puttingBack);
+        return puttingBack.state().sequence();
+    }
+
+    private Map<String, HistoryEnd> histories() {
+        Map<String, HistoryEnd> byName = new TreeMap<>(Map.of(node.config().name(), applier.historyEnd()));
+        peers.all()
+                .forEach(peer ->
+                        byName.put(node.cluster().node(peer.id()).orElseThrow().name(), peer.history()));
+        return byName;
+    }
+
+    private RelayCheck.Finding requireBestLogShortOfARelay() throws IOException {
+        requireOneHistory();
+        int self = node.config().id();
+        Position last = raft.last();
+        RelayCheck.Finding finding = relays.findingFor(last)
+                .filter(found -> found.relay().isPresent())
+                .orElseThrow(() -> new IOException("no relay is known to hold records that this sequencer lacks"));
+        List<Integer> voters = finding.end().membership().voters();
+        if (!voters.contains(self)) {
+            throw new IOException("this sequencer is not a member");
+        }
+        List<Report> heard = survey.awaitAnswers(MemberSteps.without(voters, List.of(self)));
+        for (int member : voters) {
+            if (member != self && heard.stream().noneMatch(peer -> peer.id() == member)) {
+                throw new IOException(
+                        "sequencer " + member + " does not answer. Start it, if need be with an empty directory");
+            }
+        }
+        for (Report peer : heard) {
+            if (peer.isVoter() && last.isBefore(peer.last())) {
+                throw new IOException("sequencer " + peer.id() + " has a better log than this one");
+            } else if (peer.isVoter() && last.equals(peer.last()) && peer.id() < self) {
+                throw new IOException(
+                        "sequencer " + peer.id() + " has as good a log and a lower ID, so it is the one to ask");
+            }
+        }
+        return finding;
+    }
+
+    /** One that this member takes for a voter, and that knows better. The relay has to have all that its log would give. */
+    private Optional<Report> removedWithABetterLog(RelayCheck.Finding finding) throws IOException {
+        Optional<Report> best = heardSinceOpening.get().stream()
+                .filter(peer -> finding.end().membership().contains(peer.id()))
+                .filter(peer -> finding.end().position().isBefore(peer.last()))
+                .max(Comparator.comparing(Report::last));
+        if (best.isPresent() && !best.get().is(Flag.RELAY_AHEAD)) {
+            throw new IOException("sequencer " + best.get().id()
+                    + " has a better log than this one, and no relay is known to hold more than that");
+        }
+        return best;
+    }
+
+    private void requireOneHistory() {
+        if (standby.standsBy()) {
+            throw new IllegalStateException(
+                    "it stands by, so the other site may be trading: see docs/runbooks/losing-a-site.md");
+        }
+        peers.forks().doubt().ifPresent(why -> {
+            throw new IllegalStateException(why + ". Settle that first, as the runbook for a lost quorum says");
+        });
+    }
+}

@@ -1,0 +1,98 @@
+package meridian.sequencer.consensus;
+
+import java.util.Optional;
+import meridian.platform.Node;
+import meridian.sequencer.apply.Applier;
+import meridian.sequencer.apply.RelayCheck;
+import meridian.sequencer.intake.ReplicatedLog;
+import meridian.sequencer.peer.Forks;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.rejoin.RejoinGuard;
+import meridian.sequencer.rejoin.Report;
+import meridian.sequencer.rejoin.Report.Flag;
+
+/** Tells an operator what a member is waiting for. For the admin port's threads. */
+public final class Readiness {
+    private static final long CLOSE_BEHIND_ENTRIES = 16;
+
+    private final Node node;
+    private final RaftMember raft;
+    private final RejoinGuard guard;
+    private final Survey survey;
+    private final LeaderWatch watch;
+    private final Leadership leadership;
+    private final Backlog backlog;
+    private final Applier applier;
+    private final Forks forks;
+    private final RelayCheck relays;
+
+    Readiness(
+            Node node,
+            RaftMember raft,
+            RejoinGuard guard,
+            Survey survey,
+            LeaderWatch watch,
+            Leadership leadership,
+            Backlog backlog,
+            Applier applier,
+            Forks forks,
+            RelayCheck relays) {
+        this.node = node;
+        this.raft = raft;
+        this.guard = guard;
+        this.survey = survey;
+        this.watch = watch;
+        this.leadership = leadership;
+        this.backlog = backlog;
+        this.applier = applier;
+        this.forks = forks;
+        this.relays = relays;
+    }
+
+    public Optional<String> whyNotServing() {
+        String shortfall = relays.findingFor(raft.last())
+                .flatMap(RelayCheck.Finding::shortfall)
+                .map(text -> "; " + text)
+                .orElse("");
+        // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
+        Optional<String> doubt = forks.doubt();
+        return whatItWaitsFor()
+                .or(this::whatItHasMissed)
+                .map(reason -> doubt.map(why -> guard.isTrusted() ? why + "; " + reason : why)
+                        .orElse(reason + shortfall));
+    }
+
+    private Optional<String> whatItHasMissed() {
+        return backlog.isClearedAt(applier.appliedIndex())
+                ? Optional.empty()
+                : Optional.of("catching up with what was sequenced while it was away");
+    }
+
+    private Optional<String> whatItWaitsFor() {
+        RatisServer ratis = raft.server();
+        if (ratis == null) {
+            return Optional.of("opening its Raft log");
+        }
+        int self = node.config().id();
+        Optional<Report> leader = survey.reportsSince(node.clock().nanoTime() - Consensus.FRESH_NANOS).stream()
+                .filter(peer -> peer.is(Flag.LEADS) && peer.term() >= ratis.term())
+                .findFirst();
+        if (leader.isPresent() && !leader.get().membership().contains(self)) {
+            return Optional.of("not a member: the leader's `members` action adds it");
+        }
+        if (raft.isDiskStuck()) {
+            return Optional.of("its disk is stuck; " + raft.unsyncedEntries() + " entries wait for it");
+        }
+        if (!guard.isTrusted() || leadership.leadingTerm() != ReplicatedLog.NOT_LEADING) {
+            return guard.whyNotTrusted();
+        }
+        if (leader.isEmpty() || watch.isLeaderless()) {
+            return Optional.of("there is no leader");
+        }
+        long behind = leader.get().last().index() - ratis.last().index();
+        return behind > CLOSE_BEHIND_ENTRIES || !ratis.membership().contains(self)
+                ? Optional.of("catching up with the leader; " + Math.max(behind, 0) + " entries to go")
+                : Optional.empty();
+    }
+}
