@@ -140,6 +140,34 @@ class MemberChangeTest {
         }
     }
 
+    /** P11. The admission is not committed, and all three who are left are needed. */
+    @Test
+    void theLeaderDiesWhenOneOldMemberHasTheAdmissionAndTheOtherHasNot() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 4)) {
+            String newcomer = removeAndWipeAFollower(cluster);
+            String leader = cluster.leader();
+            List<String> old = cluster.followers().stream()
+                    .filter(name -> !name.equals(newcomer))
+                    .toList();
+            cluster.isolate(old.get(0), true);
+            Cluster.pause(LINKS_GIVEN_UP_MILLIS);
+            cluster.stall(old.get(1), 180_000);
+            beginChange(cluster, leader, cluster.names());
+            cluster.await("the admission to spread", () -> cluster.gauge(old.get(1), "voters") == 4);
+            cluster.isolate(old.get(1), true);
+            cluster.traders().get(0).send(10);
+            Cluster.pause(LINKS_GIVEN_UP_MILLIS);
+
+            cluster.crash(leader);
+            cluster.stall(old.get(1), 0);
+            old.forEach(name -> cluster.isolate(name, false));
+
+            cluster.trade(100);
+            assertThat(cluster.gauge(cluster.leader(), "voters")).isEqualTo(4);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
     @Test
     void aSlowNewcomerIsReportedAsSuchAndDoesNotPinTheLead() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 4)) {
