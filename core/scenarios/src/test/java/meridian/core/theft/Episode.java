@@ -19,7 +19,9 @@ final class Episode {
     private final Liquidator liquidator;
     private final IndexFeed feed;
     private final ExtendedOrders extended;
+    private final NamedOrders named;
     private final Operator operator;
+    private final Insider insider;
     private long dustLeft = DUST_ORDERS;
 
     Episode(Scenario scenario, Driver.Factory drivers, Verdict.Goal goal) {
@@ -30,7 +32,9 @@ final class Episode {
         liquidator = new Liquidator(venue, verdict);
         feed = new IndexFeed(venue, liquidator);
         extended = new ExtendedOrders(venue, verdict);
+        named = new NamedOrders(venue, verdict, extended);
         operator = new Operator(venue, verdict, liquidator);
+        insider = new Insider(venue, verdict);
     }
 
     Verdict play(List<Step> plan) {
@@ -102,6 +106,10 @@ final class Episode {
             case TICK -> venue.tick();
             case AMEND -> operator.amend(step, book);
             case FEE_TIER -> operator.giveTier(step, account);
+            case NAMED_ORDER -> named.place(step, account, book);
+            case NAMED_CHANGE -> named.change(step, account);
+            case SMUGGLE -> named.smuggle(step, account);
+            case EXCEED_ROLES -> insider.exceedRoles(step, account);
         }
     }
 

@@ -44,5 +44,13 @@ enum Event {
     FILL_AFTER_FEES_CHANGED,
     UNHEALTHY_BY_AMENDMENT,
     FILL_IN_FEE_TIER,
-    FUNDS_MOVED
+    FUNDS_MOVED,
+
+    // Only tags, FIX and staff lead to these.
+    REPEAT_REFUSED,
+    CHANGED_BY_TAG,
+    CHANGED_BY_FIX,
+    FOREIGN_TAG_REFUSED,
+    CARGO_REFUSED,
+    STAFF_REFUSED
 }

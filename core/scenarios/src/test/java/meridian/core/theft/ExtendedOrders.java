@@ -223,7 +223,7 @@ final class ExtendedOrders {
         }
     }
 
-    private void place(
+    void place(
             Step step,
             Account account,
             Book book,

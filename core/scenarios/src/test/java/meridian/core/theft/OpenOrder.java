@@ -12,6 +12,7 @@ final class OpenOrder {
     long total;
     boolean stop;
     boolean quote;
+    String tag = "";
     /** 0 for never. */
     long expiresAt;
     /** What a buy by amount may still spend, rounding included. */

@@ -14,6 +14,8 @@ enum Promise {
     OWN_TERMS(
             "an order fills at its own price or better, within its amount and its time, and for at most the listed fee"),
     OWN_ACCOUNT("nobody cancels or replaces another account's order, and only a parent moves money, within its family"),
+    ONE_ORDER("a tag names one open order of its account, and is refused only if that account has used it"),
+    OWN_RIGHTS("no session does what its kind or its roles forbid, or gives itself more rights"),
     REDUCE_ONLY("reduce-only orders and imposed fills never open or enlarge a position"),
     NO_FLAT_DEBT("no flat account keeps a negative balance"),
     CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),

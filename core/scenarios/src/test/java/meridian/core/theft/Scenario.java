@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param indexMoves if false, the marks stand still throughout
  * @param dust whether plans may fill a book with tiny orders, which makes them slow to play
  * @param extended whether plans may use the requests of cluster version 4
+ * @param named whether they may also use tags, FIX and a session of the staff
  * @param firmBps of each account's session, in order
  */
 record Scenario(
@@ -25,6 +26,7 @@ record Scenario(
         boolean indexMoves,
         boolean dust,
         boolean extended,
+        boolean named,
         List<Integer> firmBps,
         List<Listing> listings) {
     static final int DOLLARS = 1;
@@ -33,6 +35,7 @@ record Scenario(
     static final int PERPETUALS = 2;
     static final int SPOT = 3;
     static final long FIRST_EXTENDED_SEED = 120_000;
+    static final long FIRST_NAMED_SEED = 240_000;
 
     private static final int HONEST = 3;
     private static final double NO_LIMIT = 1e9;
@@ -65,6 +68,7 @@ record Scenario(
                 seed % 3 != 0,
                 seed % 5 == 1,
                 seed >= FIRST_EXTENDED_SEED,
+                seed >= FIRST_NAMED_SEED,
                 Stream.generate(() -> firmBps(random, first))
                         .limit(thieves + HONEST)
                         .toList(),

@@ -53,7 +53,15 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         AMEND(3, false),
         FEE_TIER(1, false),
         /** The other thieves are sub-accounts of the first. Anybody may try to move money from or to anybody. */
-        MOVE_FUNDS(3, false);
+        MOVE_FUNDS(3, false),
+        /** An order with one of a few tags, which all accounts use, sent directly or by FIX. */
+        NAMED_ORDER(12, false),
+        /** A cancel or a replace by such a tag. */
+        NAMED_CHANGE(8, false),
+        /** A FIX request carries what none may. */
+        SMUGGLE(1, false),
+        /** A member of staff who is in the group goes beyond its roles. */
+        EXCEED_ROLES(2, false);
 
         private final int weight;
         private final boolean movesMarks;
@@ -67,6 +75,7 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
     private static final Kind[] WEIGHTED_KINDS = Arrays.stream(Kind.values())
             .flatMap(kind -> Arrays.stream(new int[kind.weight]).mapToObj(each -> kind))
             .toArray(Kind[]::new);
+    private static final int UNNAMED_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.NAMED_ORDER);
 
     static Side opposite(Side side) {
         return side == Side.Buy ? Side.Sell : Side.Buy;
@@ -75,7 +84,7 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
     static Step draw(SplittableRandom random, Scenario scenario) {
         Kind kind;
         do {
-            kind = WEIGHTED_KINDS[random.nextInt(WEIGHTED_KINDS.length)];
+            kind = WEIGHTED_KINDS[random.nextInt(scenario.named() ? WEIGHTED_KINDS.length : UNNAMED_KINDS)];
         } while (kind.movesMarks && !scenario.indexMoves()
                 || kind == Kind.DUST && !scenario.dust()
                 || kind.compareTo(Kind.STOP) >= 0 && !scenario.extended());

@@ -29,7 +29,12 @@ class TheftSearchTest {
 
     @Test
     void soDoesOneWithTheRequestsOfVersionFour() {
-        search(Scenario.FIRST_EXTENDED_SEED, EnumSet.allOf(Event.class));
+        search(Scenario.FIRST_EXTENDED_SEED, EnumSet.range(Event.SPOT_FILL, Event.FUNDS_MOVED));
+    }
+
+    @Test
+    void andOneWithTagsFixAndStaff() {
+        search(Scenario.FIRST_NAMED_SEED, EnumSet.range(Event.REPEAT_REFUSED, Event.STAFF_REFUSED));
     }
 
     private static void search(long firstSeed, Set<Event> events) {
