@@ -16,9 +16,12 @@ from orders import Orders
 from plants import PLANTS
 from record import Record
 from streams import Streams
+from terms import Terms
 from web_answers import WebAnswers
 
 DIRECTORY = Path(sys.argv[1])
+MUST_OCCUR = ("stops released", "auctions that traded", "protections tripped", "cancelled as Expired", "cancelled as PairedOrder", "named orders entered",
+              "fees lowered by a tier", "requests outside a role", "requests within a role", "MoveFunds", "orders at the band's edge", "orders beyond it")
 
 
 def check_fills(record: Record, streams: Streams) -> None:
@@ -34,6 +37,7 @@ def judge(record: Record) -> Streams:
     streams = Streams(record)
     Orders(record, streams).check()
     check_fills(record, streams)
+    Terms(record, streams).check()
     once = Once(record, streams)
     once.note_binary_clients()
     WebAnswers(record, once).check()
@@ -52,6 +56,8 @@ def main() -> None:
     streams = judge(record := Record(DIRECTORY))
     trades = [message for feed in streams.feeds.values() for message in feed if message["is"] == "BookTrade"]
     (DIRECTORY / "annex-executions").write_text("".join(f"{trade['executionId']} {trade['sequence']}\n" for trade in trades))
+    for event in MUST_OCCUR:
+        record.expect(record.counts[event], "never-tried", event)
     if "--plants" in sys.argv:
         for plant, caught in zip(PLANTS, ProcessPoolExecutor(4).map(is_caught, range(len(PLANTS)))):
             record.expect(caught and plant.check not in record.broken, "self-test", "not caught:", plant.fault)

@@ -11,11 +11,16 @@ PASSWORD = "outsider"
 MARGIN, CASH, COIN = 1, 101, 102
 MID, WALL = 10_000, 10_500
 # Every order on TAGGED buys a quantity of its own, so the public feed shows how often each was entered. Only auctions trade on CALLED.
-SPOT, PERPETUAL, CALLED, TAGGED = BOOKS = 501, 502, 503, 504
+SPOT, PERPETUAL, CALLED, TAGGED, NARROW = BOOKS = 501, 502, 503, 504, 505
+# The band of NARROW is less than its tick, so it has the least width.
+NARROW_TICK, LEAST_BAND_TICKS = 10, 4
 FOUNDER, OPERATOR, PRICE_FEED, SELLER, WEB_SESSION = 20, 20_000, 20_001, 20_002, 20_004
+ADMINISTRATOR, STAFF = 20_005, 20_006
 # Two sessions in a row share an account, which has the even one's ID.
 TRADERS, MAKERS, BIDDERS, TAGGERS = range(20_010, 20_016), range(20_020, 20_024), range(20_030, 20_034), range(20_040, 20_042)
 WEB_ACCOUNTS, FIX_SESSIONS = range(20_050, 20_056, 2), range(20_060, 20_066, 2)
+PARENT, CHILD = FAMILY = 20_070, 20_072
+EDGERS = 20_080, 20_082
 # The quantity of an order on TAGGED is its serial number times this, and less than this is ever filled of it in part.
 SERIAL_STEP = 100
 BINARY, WEB, FIX = KINDS_OF_CLIENT = range(3)
@@ -33,6 +38,8 @@ def terms(book: int, tick: int = 1) -> Message:
     """The perpetual is free of fees, because the main load's checker accounts for all fees in the margin asset."""
     common = {"instrumentId": book, "tickSize": tick, "lotSize": 1, "maxPrice": 100_000, "maxQuantity": 10**10, "maxNotional": 10**17, "bandBps": 5000,
               "indexStepBps": 500}
+    if book == NARROW:
+        common |= {"tickSize": NARROW_TICK, "bandBps": 1}
     if book != PERPETUAL:
         return common | {"makerFeeBps": 2, "takerFeeBps": 5}
     return common | {"maxQuantity": 10**7, "initialMarginBps": 500, "maintenanceMarginBps": 250, "fundingIntervalSeconds": 28_800, "indexTimeoutMillis": 5000,
@@ -47,13 +54,15 @@ def opening() -> list[Message]:
     requests: list[Message] = [{"is": "ListAsset", "assetId": CASH, "decimals": 6, "symbol": "CASH"},
                                {"is": "ListAsset", "assetId": COIN, "decimals": 4, "symbol": "COIN"},
                                session(OPERATOR, "Operator"), session(PRICE_FEED, "PriceFeed")]
-    for book, symbol in zip(BOOKS, ["SPOT", "ANNEX-PERP", "CALLED", "TAGGED"]):
+    for book, symbol in zip(BOOKS, ["SPOT", "ANNEX-PERP", "CALLED", "TAGGED", "NARROW"]):
         listing = {"is": "ListInstrument", "kind": "Spot", "symbol": symbol, "baseAssetId": COIN, "quoteAssetId": CASH, "priceDecimals": 2,
                    "quantityDecimals": 2, "referencePrice": MID, "feeds": [PRICE_FEED], "quorum": 1, "allowFewerFeeds": "Yes"} | terms(book)
         requests.append(listing | ({"kind": "Perpetual", "quoteAssetId": MARGIN} if book == PERPETUAL else {}))
-    sessions = [SELLER, WEB_SESSION, *TRADERS, *MAKERS, *BIDDERS, *TAGGERS, *WEB_ACCOUNTS, *FIX_SESSIONS]
+    sessions = [SELLER, WEB_SESSION, *TRADERS, *MAKERS, *BIDDERS, *TAGGERS, *WEB_ACCOUNTS, *FIX_SESSIONS, *EDGERS]
     for account in sorted(set(map(account_of, sessions))):
         requests.append({"is": "OpenAccount", "accountId": account, "maxOpenOrders": 100_000})
         requests += [{"is": "Deposit", "accountId": account, "assetId": asset, "amount": 10**12 if asset == MARGIN else 10**16,
                       "reference": 10**15 + 1000 * account + asset} for asset in (MARGIN, CASH, COIN)]
-    return requests + [session(number, "Trader", account_of(number)) for number in sessions]
+    requests += [{"is": "OpenAccount", "accountId": PARENT, "maxOpenOrders": 1}, {"is": "OpenSubAccount", "accountId": CHILD, "parentId": PARENT},
+                 session(ADMINISTRATOR, "Operator"), session(STAFF, "Operator")]
+    return requests + [session(number, "Trader", account_of(number)) for number in [*sessions, *FAMILY]]

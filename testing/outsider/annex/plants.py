@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import NamedTuple
 
 from codec import Message
-from market import CALLED, SECOND, SERIAL_STEP, SPOT, TAGGED
+from market import CALLED, NARROW, NARROW_TICK, SECOND, SERIAL_STEP, SPOT, TAGGED
 from record import Record
 
 
@@ -34,6 +34,11 @@ PLANTS = [
     Plant("an order ignores a new tick", "off-the-tick", "feed", {"tickSize": 1}, {"tickSize": 2}),
     Plant("an auction trades too little", "wrong-auction", "feed", {"is": "BookTrade", "who": CALLED}, {"quantity": 1}),
     Plant("a list lacks an order", "wrong-answer", "orders", {}, {"reports": lambda reports: reports[1:]}),
+    Plant("the band is a tick too wide", "wrong-band", "request", {"instrumentId": NARROW, "side": "Buy"}, {"price": lambda price: price + NARROW_TICK}),
+    Plant("a role that was taken away still works", "wrong-role", "request", {"is": "SetRoles"}, {"roles": lambda roles: roles & ~1 or roles}),
+    Plant("a fee tier is forgotten", "wrong-fee", "request", {"is": "SetFeeTier"}, {"spotTakerBps": 0}),
+    Plant("funds move twice", "wrong-balance", "response", {"cause": "SubAccountTransfer"}, {"amount": lambda amount: 2 * amount}),
+    Plant("a sub-account moves funds", "wrong-move", "response", {"reason": "NotPermitted"}, {"is": "Done"}),
     Plant("a tag makes two orders", "entered-twice", "feed", {"is": "BookTrade", "who": TAGGED, "side": "Sell"}, {"quantity": 3 * SERIAL_STEP}),
     Plant("a repeat names another order", "lost-order", "response", {"reason": "DuplicateTag"}, {"detail": 1}),
     Plant("a rejected order rests", "rejected-executed", "response", {"is": "ExtendedOrderAccepted"}, {"is": "Rejected", "reason": "Overloaded"}),

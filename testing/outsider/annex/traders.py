@@ -15,7 +15,8 @@ from pathlib import Path
 
 import market
 from codec import Message
-from market import CALLED, MID, PERPETUAL, SECOND, SPOT, TAGGED, WALL
+from market import CALLED, MID, NARROW, NARROW_TICK, PERPETUAL, SECOND, SPOT, TAGGED, WALL
+from staff import Administrator, Relative, Staff
 from wire import Asker, Feed, Session, Venue
 
 MOST_PENDING, MOST_OPEN = 40, 60
@@ -104,6 +105,20 @@ class Bidder(Trader):
             self.place(order(CALLED, side, MID + random.randint(-20, 20), random.randint(1, 50)))
 
 
+class Edger(Session):
+    """Prices its orders on both sides of the edges of a band that each trade moves."""
+    last_price = MID
+
+    def trade(self) -> None:
+        price = self.last_price + NARROW_TICK * (random.randint(-6, 6) + (1 if self.last_price < MID else -1))
+        self.send(order(NARROW, random.choice(list(SIGNS)), price, random.randint(1, 20), expiresAt=time.time_ns() + SECOND))
+
+    def on_message(self, message: Message) -> None:
+        super().on_message(message)
+        if message["is"] == "OrderFilled":
+            self.last_price = message["price"]
+
+
 class Operator(Session):
     amendments = 0
 
@@ -171,12 +186,15 @@ async def main(venue: Venue) -> None:
     await asyncio.sleep(1)
 
     tagged, operator, prices = Tagged(venue), Operator(venue, market.OPERATOR), Session(venue, market.PRICE_FEED)
-    traders: list[Trader | Maker] = [*(Trader(venue, each) for each in market.TRADERS), *(Bidder(venue, each) for each in market.BIDDERS)]
-    traders += [Maker(venue, each) for each in market.MAKERS]
-    sessions = [*traders, *tagged.buyers, tagged.seller, operator, prices]
+    traders: list[Trader | Maker | Edger] = [*(Trader(venue, each) for each in market.TRADERS), *(Bidder(venue, each) for each in market.BIDDERS)]
+    traders += [*(Maker(venue, each) for each in market.MAKERS), *(Edger(venue, each) for each in market.EDGERS)]
+    office: list[Administrator | Staff | Relative] = [Administrator(venue, market.ADMINISTRATOR), Staff(venue, market.STAFF)]
+    office += [Relative(venue, each) for each in market.FAMILY]
+    sessions = [*traders, *office, *tagged.buyers, tagged.seller, operator, prices]
     feed = Feed(venue, market.SELLER, market.BOOKS)
     await until(lambda: all(map(Session.is_settled, sessions)))
     actions = [*(keep(trader.trade, 20, trader) for trader in traders), keep(tagged.buy, 20, *tagged.buyers), keep(tagged.sell, 4), keep(operator.trade, 2),
+               *(keep(clerk.work, 10, clerk) for clerk in office),
                *(keep(Asker(venue, session).ask, 2) for session in (market.TRADERS[0], market.MAKERS[0], market.TAGGERS[0])),
                keep(lambda: prices.send({"is": "IndexPrice", "instrumentId": PERPETUAL, "price": mid(), "observedAt": time.time_ns()}), 10, prices)]
     tasks = [asyncio.create_task(action) for action in actions]
