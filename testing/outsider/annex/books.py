@@ -22,6 +22,7 @@ class Book:
         self.sources = {"Mark": MID, "LastTrade": 0}
         self.status, self.tick, self.best_volume, self.auction_price = "Open", 1, 0, 0
         self.uncrossed: list[Message] = []
+        self.closed_at = 0
 
     def apply(self, message: Message) -> None:
         if message["is"] == "InstrumentUpdate":
@@ -50,6 +51,7 @@ class Book:
     def change_status(self, update: Message) -> None:
         before, self.status = self.status, update["status"]
         if before != self.status == "Uncrossing":
+            self.closed_at = update["time"]
             self.uncrossed, self.best_volume = [], max((self.volume_at(shown.price) for shown in self.orders.values()), default=0)
         elif before == "Uncrossing" != self.status:
             volume = sum(trade["quantity"] for trade in self.uncrossed)

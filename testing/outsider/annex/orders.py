@@ -132,11 +132,14 @@ class Orders:
 
     def on_filled(self, order: Order, fill: Message) -> None:
         self.expect(not order.trigger, "wrong-trigger", "filled while waiting:", fill)
-        self.expect(not self.has_expired(order), "wrong-expiry", fill)
-        self.expect(not self.has_timed_out(order.session), "wrong-timer", fill)
+        book = self.books[order.book]
+        is_of_an_auction = any(trade["executionId"] == fill["executionId"] for trade in book.uncrossed)
+        struck_at = book.closed_at if is_of_an_auction else self.now
+        self.expect(not 0 < order.terms.get("expiresAt", 0) < struck_at, "wrong-expiry", fill)
+        self.expect(not 0 < self.timers.get(order.session, 0) < struck_at, "wrong-timer", fill)
         is_within_limit = fill["price"] <= order.price if order.side == "Buy" else fill["price"] >= order.price
         self.expect(is_within_limit and fill["openQuantity"] == order.open - fill["quantity"], "wrong-terms", order, fill)
-        if order.ref > QUOTE_REFS and all(trade["executionId"] != fill["executionId"] for trade in self.books[order.book].uncrossed):
+        if order.ref > QUOTE_REFS and not is_of_an_auction:
             self.count_against_protection(fill)
         self.end_pair(order, dooms=True)
         order.open = fill["openQuantity"]
