@@ -868,6 +868,14 @@
     <field name="keptPlace" id="8" type="Flag"/>
     <field name="triggerPrice" id="9" type="int64"/>
   </sbe:message>
+  <!-- Comes just before the outcome of a replace that was sent by FIX. -->
+  <sbe:message name="OrderRenamed" id="121" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="tag" id="5" type="OrderTag"/>
+  </sbe:message>
   <!-- The refusal is 0 unless the order is cancelled for it. -->
   <sbe:message name="OrderTriggered" id="116" sinceVersion="4">
     <field name="sequence" id="1" type="int64"/>
@@ -1002,6 +1010,8 @@
     <field name="proceeds" id="20" type="int64" sinceVersion="3"/>
     <field name="funding" id="21" type="int64" sinceVersion="3"/>
     <field name="balance" id="22" type="int64" sinceVersion="3"/>
+    <!-- The block ends before this field if the order has no tag. -->
+    <field name="tag" id="23" type="OrderTag" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="ClearingNumberReserved" id="181">
     <field name="sequence" id="1" type="int64"/>

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -32,6 +34,7 @@ class WebTest {
     private static final Path SCRIPTS = Path.of("../../testing/ccxt");
     private static final String COMMAND = "meridian ";
     private static final String KILL = "meridian kill ";
+    private static final String FIX_LOGIN = "meridian fix-login ";
     private static final Pattern SECRET = Pattern.compile("\"(?:secret|password)\" : \"([^\"]+)\"");
     private static final List<String> SECRETS = new ArrayList<>();
 
@@ -79,9 +82,15 @@ class WebTest {
         }
     }
 
-    /** It leaves no front end running. */
     @Test
     @Order(3)
+    void anOrderThatIsReplacedByFixHasItsNewNameInStreamsAndHistory() throws Exception {
+        run("fix.test.js");
+    }
+
+    /** It leaves no front end running. */
+    @Test
+    @Order(4)
     void theReleasedCcxtReadsAndWatchesSpotAndPerpetuals() throws Exception {
         run("public.test.js");
     }
@@ -149,6 +158,11 @@ class WebTest {
                                                     .name()
                                             : name)
                             .kill();
+                } else if (line.startsWith(FIX_LOGIN)) {
+                    InetSocketAddress port =
+                            cluster.config().serviceAddresses(NodeRole.CLEARING).get(0);
+                    String password = cluster.passwords().of(Integer.parseInt(line.substring(FIX_LOGIN.length())));
+                    script.outputWriter().append(port.getHostString() + " " + port.getPort() + " " + password);
                 } else if (line.startsWith(COMMAND)) {
                     String answer = Shell.succeedInTime(directory, line.substring(COMMAND.length()));
                     SECRET.matcher(answer).results().forEach(secret -> SECRETS.add(secret.group(1)));

@@ -111,6 +111,9 @@ public sealed interface Response {
     /** None of the account's quotes can trade any more, and each one's cancellation follows. */
     record ProtectionTripped(Header header, int fills, long notional) implements Response {}
 
+    /** A replace that came by FIX has given the order another tag. Its outcome follows. */
+    record OrderRenamed(Header header, long orderRef, String tag) implements Response {}
+
     record Done(Header header) implements Response {}
 
     /** Another session's order has been cancelled or replaced as asked. That session hears how. */

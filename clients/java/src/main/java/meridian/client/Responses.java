@@ -19,6 +19,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderRenamedDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.PositionChangedDecoder;
@@ -173,6 +174,10 @@ public final class Responses {
             case ProtectionTrippedDecoder.TEMPLATE_ID -> {
                 var fields = new ProtectionTrippedDecoder().wrapAndApplyHeader(message, offset, sbe);
                 yield new Response.ProtectionTripped(header, fields.fills(), fields.notional());
+            }
+            case OrderRenamedDecoder.TEMPLATE_ID -> {
+                var fields = new OrderRenamedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.OrderRenamed(header, fields.orderRef(), fields.tag());
             }
             case DoneDecoder.TEMPLATE_ID -> new Response.Done(header);
             default -> new Response.Unknown(header, sbe.templateId());

@@ -126,6 +126,37 @@ class LedgerTest {
     }
 
     @Test
+    void ordersAndFillsHaveTheNamesThatFixEnginesAndClearingFirmsWereGiven() throws SQLException {
+        int fillsAfterRenaming = 0;
+        for (int seed = 1; seed <= 4; seed++) {
+            GeneratedVenue venue = new GeneratedVenue(seed, HALF, Feature.FIX);
+            Database database = database("names-" + seed);
+            Core core = write(venue, database, 0, HALF);
+            GivenNames given = new GivenNames();
+            venue.coreAt(HALF, given);
+            try (Sql sql = database.connectToRead()) {
+                for (OrderState.Id id : given.renamed) {
+                    AccountHistory history =
+                            new AccountHistory(sql, core.session(id.sessionId()).accountId());
+                    OrderState order = history.order(id).orElseThrow();
+                    assertThat(order.terms().tag()).isEqualTo(given.lastReplaces.get(id));
+                    assertThat(history.newestWithTag(order.terms().tag())).isPresent();
+                    var books = new AccountHistory.Books(Set.of(order.terms().instrumentId()));
+                    for (AccountHistory.Fill fill : history.fills(books, id, new Page(0, Long.MAX_VALUE, 0, HALF))) {
+                        String execId = fill.executionId() + "-" + fill.side();
+                        assertThat(fill.tag())
+                                .isEqualTo(given.toEngines.get(execId))
+                                .isEqualTo(given.toFirms.getOrDefault(execId, fill.tag()));
+                        fillsAfterRenaming +=
+                                fill.tag().equals(order.terms().tag()) && given.toFirms.containsKey(execId) ? 1 : 0;
+                    }
+                }
+            }
+        }
+        assertThat(fillsAfterRenaming).isPositive();
+    }
+
+    @Test
     void candlesSumUpTheirTrades() throws SQLException {
         write(VENUE, database("candles"), 0, HALF);
 

@@ -8,6 +8,7 @@ import org.agrona.DirectBuffer;
  * Called on the thread that polls the network. Each ExecutionReport comes as an SBE {@code ClearingFill} with its header,
  * valid only during the call, and with its time cut to whole milliseconds. Its {@code sinceLastReport} is always 0.
  * It is known for good by {@code executionId}, {@code side} and {@code timeline} together, which make up its ExecID.
+ * Read its order's tag with {@link meridian.protocol.fix.ExecutionReport#tagOf}, since a fill without one ends before that field.
  */
 @FunctionalInterface
 public interface DropCopyListener extends ConnectionListener {

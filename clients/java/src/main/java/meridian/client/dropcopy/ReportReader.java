@@ -4,6 +4,7 @@ import meridian.protocol.fix.CollateralReport;
 import meridian.protocol.fix.ExecutionReport;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -14,8 +15,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ReportReader {
     private final UnsafeBuffer fillBytes =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ClearingFillEncoder.BLOCK_LENGTH]);
-    private final ClearingFillEncoder fill =
-            new ClearingFillEncoder().wrapAndApplyHeader(fillBytes, 0, new MessageHeaderEncoder());
+    private final UnsafeBuffer usedFillBytes = new UnsafeBuffer();
+    private final MessageHeaderEncoder fillHeader = new MessageHeaderEncoder();
+    private final ClearingFillEncoder fill = new ClearingFillEncoder().wrapAndApplyHeader(fillBytes, 0, fillHeader);
     private final UnsafeBuffer changeBytes = new UnsafeBuffer(
             new byte[MessageHeaderEncoder.ENCODED_LENGTH + ClearingBalanceChangedEncoder.BLOCK_LENGTH]);
     private final ClearingBalanceChangedEncoder change =
@@ -31,6 +33,11 @@ final class ReportReader {
             return null;
         }
         ExecutionReport.read(message, fill);
-        return fillBytes;
+        int blockLength = message.has(Tag.CL_ORD_LINK_ID)
+                ? ClearingFillEncoder.BLOCK_LENGTH
+                : ClearingFillEncoder.tagEncodingOffset();
+        fillHeader.blockLength(blockLength);
+        usedFillBytes.wrap(fillBytes, 0, MessageHeaderEncoder.ENCODED_LENGTH + blockLength);
+        return usedFillBytes;
     }
 }

@@ -64,7 +64,8 @@ public final class AccountOrders {
     }
 
     private boolean pickUpTagged() {
-        int row = tags.find(named.account.id(), tag);
+        int found = tags.find(named.account.id(), tag);
+        int row = found == Table.NONE ? found : tags.latest(found);
         return row != Table.NONE && tags.isOpen(row) && pickUpOf(tags.session(row), tags.orderRef(row));
     }
 

@@ -8,7 +8,10 @@ import meridian.core.state.FixOrigins;
 import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.State;
+import meridian.core.state.Tag;
+import meridian.core.state.Tags;
 import meridian.core.state.Timelines;
+import meridian.core.store.Table;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
@@ -25,6 +28,8 @@ public final class ClearingReports {
     private final Logins.ClearingCounts counts;
     private final Timelines timelines;
     private final FixOrigins origins;
+    private final Tags tags;
+    private final Tag tag = new Tag();
     private final ClearingSession recipient;
     private final Outlet<ClearingBalanceChangedEncoder> balanceChanged;
     private final Outlet<ClearingNumberReservedEncoder> reserved;
@@ -38,6 +43,7 @@ public final class ClearingReports {
         counts = new Logins.ClearingCounts(state.logins);
         timelines = state.timelines;
         origins = state.fixOrigins;
+        tags = state.tags;
         recipient = new ClearingSession(state.clearingSessions);
         balanceChanged = outlets.open(
                 new ClearingBalanceChangedEncoder()::wrapAndApplyHeader, ClearingBalanceChangedEncoder.BLOCK_LENGTH);
@@ -50,12 +56,16 @@ public final class ClearingReports {
     /** Must follow {@link Responses#filled}, whose amounts it does not repeat. */
     public void filled(int firm, Order order) {
         long number = recipient.moveTo(firm).nextReportNumber();
+        boolean isTagged = order.tag() != Table.NONE;
         for (int session = firm; session != 0; session = nextRecipient()) {
-            long head = head(Transcript.CLEARED, 0, session, order.session());
+            long head = head(Transcript.CLEARED, isTagged ? 1 : 0, session, order.session());
             long sinceLastReport = counts.moveTo(session).countSinceLastReport(true);
             transcript.add(ClearingFillEncoder.BLOCK_LENGTH, head, counts.nextNumber(), sinceLastReport, number);
             transcript.and(timelineName(), order.id());
             transcript.and(order.filled(), order.filledValue());
+            if (isTagged) {
+                transcribeTag(order);
+            }
         }
     }
 
@@ -107,6 +117,13 @@ public final class ClearingReports {
                 .reportNumber(recipient.moveTo(session).nextReportNumber())
                 .timeline(timelineName());
         report.send(session, counts.nextNumber());
+    }
+
+    private void transcribeTag(Order order) {
+        tags.read(order.tag(), tag);
+        transcript.and(Bytes.int64(tag.bytes, 0), Bytes.int64(tag.bytes, 8));
+        transcript.and(Bytes.int64(tag.bytes, 16), Bytes.int64(tag.bytes, 24));
+        transcript.and(Bytes.int64(tag.bytes, tag.bytes.length - Long.BYTES));
     }
 
     private long timelineName() {

@@ -35,6 +35,7 @@ final class Encoder {
     /** By kind of event. */
     private final long[] headers = new long[Transcript.CLEARED + 1];
 
+    private long taggedFillHeader;
     private int version;
 
     private byte[] events;
@@ -220,7 +221,8 @@ final class Encoder {
     }
 
     private void cleared(long head) {
-        begin(CLEARING, head, next())
+        boolean isTagged = small(head) != 0;
+        begin(CLEARING, head, next(), isTagged ? taggedFillHeader : headers[Transcript.CLEARED])
                 .int64(ClearingFillEncoder.sinceLastReportEncodingOffset(), next())
                 .int64(ClearingFillEncoder.reportNumberEncodingOffset(), next())
                 .int64(ClearingFillEncoder.timelineEncodingOffset(), next())
@@ -241,11 +243,23 @@ final class Encoder {
                 .int64(ClearingFillEncoder.proceedsEncodingOffset(), proceeds)
                 .int64(ClearingFillEncoder.fundingEncodingOffset(), funding)
                 .int64(ClearingFillEncoder.balanceEncodingOffset(), balance);
+        if (isTagged) {
+            int tag = ClearingFillEncoder.tagEncodingOffset();
+            draft.int64(tag, next())
+                    .int64(tag + 8, next())
+                    .int64(tag + 16, next())
+                    .int64(tag + 24, next())
+                    .int64(tag + ClearingFillEncoder.tagLength() - Long.BYTES, next());
+        }
     }
 
     /** Every output begins with the record's number and time. */
     private Draft begin(int channel, long head, long number) {
-        return draft.begin(channel, key(head), number, headers[Transcript.kind(head)])
+        return begin(channel, head, number, headers[Transcript.kind(head)]);
+    }
+
+    private Draft begin(int channel, long head, long number, long header) {
+        return draft.begin(channel, key(head), number, header)
                 .int64(0, sequence)
                 .int64(Long.BYTES, timeNanos);
     }
@@ -266,12 +280,17 @@ final class Encoder {
         headers[Transcript.REDUCED] = header(new BookOrderReducedEncoder());
         headers[Transcript.TRADED] = header(new BookTradeEncoder());
         headers[Transcript.FILLED] = header(new OrderFilledEncoder());
-        headers[Transcript.CLEARED] = header(new ClearingFillEncoder());
+        headers[Transcript.CLEARED] = header(new ClearingFillEncoder(), ClearingFillEncoder.tagEncodingOffset());
+        taggedFillHeader = header(new ClearingFillEncoder());
     }
 
     /** Is 0 if the active version lacks the message. */
     private long header(MessageEncoderFlyweight message) {
-        int blockLength = Math.min(message.sbeBlockLength(), known.blockLength(version, message.sbeTemplateId()));
+        return header(message, message.sbeBlockLength());
+    }
+
+    private long header(MessageEncoderFlyweight message, int usedLength) {
+        int blockLength = Math.min(usedLength, known.blockLength(version, message.sbeTemplateId()));
         byte[] header = new byte[MessageHeaderEncoder.ENCODED_LENGTH];
         new MessageHeaderEncoder()
                 .wrap(new UnsafeBuffer(header), 0)

@@ -80,13 +80,15 @@ public final class FixReports {
         sendAbout(ticket, clientOrderId, true);
     }
 
-    /** In FIX a replace renames its order, and the fills that follow at once already have the new name. */
+    /** Gives the order the request's ClOrdID, and returns that. */
+    Tag rename(Order order) {
+        request.getClOrdId(tag.bytes, 0);
+        tag.pack();
+        state.tags.rename(order, tag);
+        return tag;
+    }
+
     void replaced(Ticket ticket, long clientOrderId) {
-        if (isOutcome(clientOrderId)) {
-            request.getClOrdId(tag.bytes, 0);
-            tag.pack();
-            state.tags.rename(ticket.order, tag);
-        }
         begin(FixExecType.Replaced);
         sendAbout(ticket, clientOrderId, false);
     }
@@ -104,7 +106,7 @@ public final class FixReports {
         }
     }
 
-    private boolean isOutcome(long clientOrderId) {
+    boolean isOutcome(long clientOrderId) {
         return isAnswering && clientOrderId != Responses.UNSOLICITED;
     }
 

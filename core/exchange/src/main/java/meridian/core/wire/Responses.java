@@ -25,6 +25,7 @@ import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.OrderAcceptedEncoder;
 import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
+import meridian.protocol.sbe.OrderRenamedEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.PositionChangedEncoder;
@@ -53,6 +54,7 @@ public final class Responses {
     private final Outlet<MassCancelledEncoder> massCancelled;
     private final Outlet<OrderTriggeredEncoder> triggered;
     private final Outlet<StopReplacedEncoder> stopReplaced;
+    private final Outlet<OrderRenamedEncoder> renamed;
     private final Outlet<QuoteAcceptedEncoder> quoteAccepted;
     private final Outlet<ProtectionTrippedEncoder> protectionTripped;
     private final Outlet<DoneEncoder> done;
@@ -73,6 +75,7 @@ public final class Responses {
         massCancelled = outlets.open(new MassCancelledEncoder()::wrapAndApplyHeader, MassCancelledEncoder.BLOCK_LENGTH);
         triggered = outlets.open(new OrderTriggeredEncoder()::wrapAndApplyHeader, OrderTriggeredEncoder.BLOCK_LENGTH);
         stopReplaced = outlets.open(new StopReplacedEncoder()::wrapAndApplyHeader, StopReplacedEncoder.BLOCK_LENGTH);
+        renamed = outlets.open(new OrderRenamedEncoder()::wrapAndApplyHeader, OrderRenamedEncoder.BLOCK_LENGTH);
         quoteAccepted = outlets.open(new QuoteAcceptedEncoder()::wrapAndApplyHeader, QuoteAcceptedEncoder.BLOCK_LENGTH);
         protectionTripped =
                 outlets.open(new ProtectionTrippedEncoder()::wrapAndApplyHeader, ProtectionTrippedEncoder.BLOCK_LENGTH);
@@ -189,6 +192,7 @@ public final class Responses {
 
     public void replaced(Ticket ticket, long clientOrderId, boolean keptPlace) {
         Order order = ticket.order;
+        renameIfByFix(ticket, clientOrderId);
         long head = head(Transcript.REPLACED, (keptPlace ? Flag.Yes : Flag.No).value(), ticket.session.id(), 0);
         transcript.add(
                 OrderReplacedEncoder.BLOCK_LENGTH,
@@ -205,6 +209,7 @@ public final class Responses {
 
     public void stopReplaced(Ticket ticket, long clientOrderId, long trigger) {
         Order order = ticket.order;
+        renameIfByFix(ticket, clientOrderId);
         stopReplaced
                 .encoder
                 .clientOrderId(clientOrderId)
@@ -310,6 +315,14 @@ public final class Responses {
     public void statementStart(Session session, int balances, int positions) {
         statementStart.encoder.balances((short) balances).positions((short) positions);
         send(statementStart, session);
+    }
+
+    /** In FIX a replace renames its order, and the fills that follow at once already have the new name. */
+    private void renameIfByFix(Ticket ticket, long clientOrderId) {
+        if (fix.isOutcome(clientOrderId)) {
+            renamed.encoder.orderRef(ticket.order.orderRef()).putTag(fix.rename(ticket.order).bytes, 0);
+            send(renamed, ticket.session);
+        }
     }
 
     private void send(Outlet<?> outlet, Session session) {

@@ -43,7 +43,7 @@ public final class Transcript {
     private static final int SHORT_INPUT = Long.BYTES + Request.MAX_LENGTH;
 
     /** No event but an input or a message is longer. There is always room for one, so its words need no checks. */
-    private static final int LONGEST_EVENT = 12 * Long.BYTES;
+    private static final int LONGEST_EVENT = 13 * Long.BYTES;
 
     byte[] bytes = new byte[4_096];
 

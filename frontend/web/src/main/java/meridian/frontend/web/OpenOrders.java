@@ -58,6 +58,11 @@ final class OpenOrders {
             return change(sent, cancel.orderRef(), order -> order.onCancelled(timeNanos, cancel.reason()));
         } else if (response instanceof Response.OrderTriggered stop) {
             return change(sent, stop.orderRef(), order -> order.onTriggered(timeNanos, stop.price(), stop.quantity()));
+        } else if (response instanceof Response.OrderRenamed name) {
+            change(
+                    sent,
+                    name.orderRef(),
+                    order -> order.onRenamed(name.tag())); // It is shown with the replace that follows.
         } else if (response instanceof Response.StopReplaced stop) {
             return change(
                     sent,

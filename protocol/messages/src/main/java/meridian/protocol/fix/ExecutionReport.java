@@ -50,6 +50,15 @@ public final class ExecutionReport {
                     .decimal(Tag.END_CASH, fill.balance(), notation.quoteDecimals());
         }
         writeLiquidity(fill.liquidity(), report);
+        String tag = tagOf(fill);
+        if (!tag.isEmpty()) {
+            report.text(Tag.CL_ORD_LINK_ID, tag);
+        }
+    }
+
+    /** It is empty for an order that had none, whose fill ends before that field. */
+    public static String tagOf(ClearingFillDecoder fill) {
+        return fill.encodedLength() > ClearingFillDecoder.tagEncodingOffset() ? fill.tag() : "";
     }
 
     static FixWriter writeProgress(long open, long filled, long filledValue, Notation notation, FixWriter report) {
@@ -87,6 +96,7 @@ public final class ExecutionReport {
                 .filledQuantity(report.units(Tag.CUM_QTY))
                 .filledValue(report.units(Tag.GROSS_TRADE_AMT))
                 .fee(report.units(Tag.COMMISSION))
+                .tag(readTag(report))
                 .reportNumber(report.has(Tag.SECONDARY_ORDER_ID) ? report.integer(Tag.SECONDARY_ORDER_ID) : 0);
         if (report.has(Tag.NET_MONEY)) {
             long funding = report.units(Tag.ACCRUED_INTEREST_AMT);
@@ -98,6 +108,14 @@ public final class ExecutionReport {
                     .funding(ClearingFillEncoder.fundingNullValue())
                     .balance(ClearingFillEncoder.balanceNullValue());
         }
+    }
+
+    private static String readTag(FixMessage report) {
+        String tag = report.has(Tag.CL_ORD_LINK_ID) ? report.text(Tag.CL_ORD_LINK_ID) : "";
+        if (tag.length() > ClearingFillEncoder.tagLength()) {
+            throw new FixFormatException("ClOrdLinkID is longer than any tag");
+        }
+        return tag;
     }
 
     /** By long division, because the value with all the average's decimals may not fit in 64 bits. */

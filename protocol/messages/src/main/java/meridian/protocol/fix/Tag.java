@@ -67,6 +67,7 @@ public final class Tag {
     public static final int EXPIRE_DATE = 432;
     public static final int CXL_REJ_RESPONSE_TO = 434;
     public static final int SECONDARY_CL_ORD_ID = 526;
+    public static final int CL_ORD_LINK_ID = 583;
     public static final int SECONDARY_EXEC_ID = 527;
     public static final int MASS_CANCEL_REQUEST_TYPE = 530;
     public static final int MASS_CANCEL_RESPONSE = 531;

@@ -7,6 +7,7 @@ import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.AuctionUpdateEncoder;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
+import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
@@ -27,6 +28,7 @@ import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.OrderQueryEncoder;
+import meridian.protocol.sbe.OrderRenamedEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.OrdersQueryEncoder;
@@ -79,6 +81,7 @@ public final class KnownVersions {
             .withMessage(OrderQueryEncoder.TEMPLATE_ID)
             .withMessage(OrderReportEncoder.TEMPLATE_ID)
             .withMessage(ApiKeysQueryEncoder.TEMPLATE_ID)
+            .withFields(ClearingFillEncoder.TEMPLATE_ID, ClearingFillEncoder.tagEncodingOffset())
             .withFields(SessionReportEncoder.TEMPLATE_ID, SessionReportEncoder.accountIdEncodingOffset())
             .withFields(MassCancelEncoder.TEMPLATE_ID, MassCancelEncoder.wholeAccountEncodingOffset())
             .withFields(OpenSessionEncoder.TEMPLATE_ID, OpenSessionEncoder.readOnlyEncodingOffset())
@@ -125,6 +128,7 @@ public final class KnownVersions {
             .withState("fixOrigin")
             .withMessage(FixRequestEncoder.TEMPLATE_ID)
             .withMessage(FixOrderReportEncoder.TEMPLATE_ID)
+            .withMessage(OrderRenamedEncoder.TEMPLATE_ID)
             .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.resetsEncodingOffset())
             .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.originEncodingOffset())
             // A standby site.

@@ -151,14 +151,22 @@ public record AccountHistory(Sql sql, int accountId) {
                 .findFirst();
     }
 
-    /** @param order null for all */
+    /**
+     * Each has the tag that its order had at the time.
+     *
+     * @param order null for all
+     */
     public List<Fill> fills(Books books, OrderState.Id order, Page page) throws SQLException {
         return sql.list(
                 """
-                select *, (
+                select *, coalesce((
+                    select tag from order_events r
+                    where r.account_id = f.account_id and r.session_id = f.session_id and r.order_ref = f.order_ref
+                        and r.event = 'Replaced' and r.tag is not null and r.sequence <= f.sequence
+                    order by r.sequence desc limit 1), (
                     select tag from order_events a
                     where a.account_id = f.account_id and a.session_id = f.session_id and a.order_ref = f.order_ref and a.event = 'Accepted'
-                    limit 1) as tag
+                    limit 1)) as tag
                 from fills f
                 where account_id = ? and time_nanos between ? and ? and %s and (? or (session_id = ? and order_ref = ?))
                 order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(books.condition()),
@@ -314,6 +322,9 @@ public record AccountHistory(Sql sql, int accountId) {
     private static boolean apply(ResultSet row, OrderState order) throws SQLException {
         long timeNanos = row.getLong("time_nanos");
         long quantity = row.getLong("quantity");
+        if (row.getString("tag") != null) {
+            order.onRenamed(row.getString("tag"));
+        }
         switch (row.getString("event")) {
             case "Replaced" ->
                 order.onReplaced(timeNanos, row.getLong("price"), quantity, row.getLong("trigger_price"));

@@ -24,8 +24,8 @@ public final class OrderState {
             String tag) {}
 
     private final Id id;
-    private final Terms terms;
     private final long acceptedNanos;
+    private Terms terms;
     private long changedNanos;
     private long price;
     private long quantity;
@@ -51,6 +51,18 @@ public final class OrderState {
         price = newPrice;
         quantity = newQuantity;
         triggerPrice = newTriggerPrice == 0 ? triggerPrice : newTriggerPrice;
+    }
+
+    public void onRenamed(String tag) {
+        terms = new Terms(
+                terms.instrumentId(),
+                terms.side(),
+                terms.type(),
+                terms.timeInForce(),
+                terms.isReduceOnly(),
+                terms.triggerKind(),
+                terms.triggerSource(),
+                tag);
     }
 
     public void onTriggered(long timeNanos, long newPrice, long newQuantity) {

@@ -9,6 +9,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderRenamedDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.StopReplacedDecoder;
@@ -27,6 +28,10 @@ final class OrderRows {
     private final OrderTriggeredDecoder triggered = new OrderTriggeredDecoder();
     private final OrderReplacedDecoder replaced = new OrderReplacedDecoder();
     private final OrderCancelledDecoder cancelled = new OrderCancelledDecoder();
+
+    private final OrderRenamedDecoder renamed = new OrderRenamedDecoder();
+    /** For the replace that is the next response. */
+    private String newTag = "";
 
     OrderRows(IntUnaryOperator accountOfSession) {
         this.accountOfSession = accountOfSession;
@@ -55,11 +60,11 @@ final class OrderRows {
         } else {
             row.add(extended.triggerPrice()).add(extended.triggerKind()).add(extended.triggerSource());
         }
-        if (extended.tag(0) == 0) {
-            row.addNulls(1);
-        } else {
-            row.add(extended.tag());
-        }
+        addTag(row, extended.tag());
+    }
+
+    void onRenamed(DirectBuffer response, int offset) {
+        newTag = renamed.wrapAndApplyHeader(response, offset, header).tag();
     }
 
     void onTriggered(Batch batch, int sessionId, DirectBuffer response, int offset) {
@@ -73,7 +78,7 @@ final class OrderRows {
     void onReplaced(Batch batch, int sessionId, DirectBuffer response, int offset) {
         readStart(replaced, response, offset);
         boolean isStop = Envelope.templateId(response, offset) == StopReplacedDecoder.TEMPLATE_ID;
-        event(batch, sessionId, replaced.orderRef(), "Replaced")
+        Rows row = event(batch, sessionId, replaced.orderRef(), "Replaced")
                 .add(replaced.quantity())
                 .add(replaced.price())
                 .addNulls(6)
@@ -83,7 +88,9 @@ final class OrderRows {
                                         .wrapAndApplyHeader(response, offset, header)
                                         .triggerPrice()
                                 : Rows.NULL)
-                .addNulls(3);
+                .addNulls(2);
+        addTag(row, newTag);
+        newTag = "";
     }
 
     void onCancelled(Batch batch, int sessionId, DirectBuffer response, int offset) {
@@ -113,6 +120,14 @@ final class OrderRows {
 
     void onQuoteWithdrawn(Batch batch, OwnOrderView quote) {
         cancellation(batch, quote.sessionId(), quote.orderRef(), quote.openQuantity(), CancelReason.Requested);
+    }
+
+    private static void addTag(Rows row, String tag) {
+        if (tag.isEmpty()) {
+            row.addNulls(1);
+        } else {
+            row.add(tag);
+        }
     }
 
     private void cancellation(Batch batch, int sessionId, long orderRef, long quantity, CancelReason reason) {

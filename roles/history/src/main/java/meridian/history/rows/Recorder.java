@@ -13,6 +13,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderRenamedDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.QuoteAcceptedDecoder;
@@ -99,6 +100,7 @@ public final class Recorder implements RecordHandler {
             case OrderAcceptedDecoder.TEMPLATE_ID -> orders.onAccepted(batch, key, message, offset, request);
             case OrderReplacedDecoder.TEMPLATE_ID, StopReplacedDecoder.TEMPLATE_ID ->
                 orders.onReplaced(batch, key, message, offset);
+            case OrderRenamedDecoder.TEMPLATE_ID -> orders.onRenamed(message, offset);
             case OrderTriggeredDecoder.TEMPLATE_ID -> orders.onTriggered(batch, key, message, offset);
             case OrderCancelledDecoder.TEMPLATE_ID -> orders.onCancelled(batch, key, message, offset);
             case QuoteAcceptedDecoder.TEMPLATE_ID -> quotes.onAccepted(batch, key);

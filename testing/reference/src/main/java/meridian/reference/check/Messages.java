@@ -36,6 +36,7 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderRenamedDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.OrderTriggeredDecoder;
 import meridian.protocol.sbe.PositionChangedDecoder;
@@ -88,6 +89,7 @@ public final class Messages {
             DoneForOrderDecoder::new,
             QuoteAcceptedDecoder::new,
             ProtectionTrippedDecoder::new,
+            OrderRenamedDecoder::new,
             InstrumentAmendedDecoder::new,
             AuctionUpdateDecoder::new,
             LoggedInDecoder::new,
@@ -137,7 +139,9 @@ public final class Messages {
 
     private static int version(DirectBuffer message) {
         int named = message.getShort(MessageHeaderDecoder.versionEncodingOffset());
-        return named == ClusterVersions.FIRST ? named : KnownVersions.ALL.newest();
+        boolean isUntaggedFill = template(message) == ClearingFillDecoder.TEMPLATE_ID
+                && message.capacity() == BODY + ClearingFillDecoder.tagEncodingOffset();
+        return named == ClusterVersions.FIRST || isUntaggedFill ? ClusterVersions.FIRST : KnownVersions.ALL.newest();
     }
 
     /** -1 if there is no header. */

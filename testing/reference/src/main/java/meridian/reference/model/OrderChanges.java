@@ -143,7 +143,7 @@ final class OrderChanges {
         }
         require(Tags.isValid(tagText) && sessionId == 0 && orderRef == 0, RejectReason.InvalidField);
         Order order = venue.tags.takerOf(account, tagText);
-        require(order != null && order.open > 0 && order.tag.equals(tagText), RejectReason.UnknownOrder);
+        require(order != null && order.open > 0, RejectReason.UnknownOrder);
         venue.count(Case.ORDER_FOUND_BY_TAG);
         return order;
     }

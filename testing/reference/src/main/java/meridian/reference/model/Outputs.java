@@ -1,7 +1,7 @@
 package meridian.reference.model;
 
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.AuctionUpdateEncoder;
@@ -32,6 +32,7 @@ import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.OrderAcceptedEncoder;
 import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
+import meridian.protocol.sbe.OrderRenamedEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.PositionChangedEncoder;
@@ -229,6 +230,7 @@ final class Outputs {
     }
 
     void replaced(Order order, boolean keptPlace, boolean outcome) {
+        renamed(order, outcome);
         respond(
                 order.session,
                 new OrderReplacedEncoder()
@@ -244,7 +246,22 @@ final class Outputs {
         fix.report(order, FixExecType.Replaced, outcome);
     }
 
+    private void renamed(Order order, boolean outcome) {
+        if (outcome && venue.fixMessage != null) {
+            respond(
+                    order.session,
+                    new OrderRenamedEncoder()
+                            .wrapAndApplyHeader(buffer, 0, header)
+                            .sequence(venue.sequence)
+                            .time(venue.nowNanos)
+                            .clientOrderId(0)
+                            .orderRef(order.ref)
+                            .tag(venue.fixMessage.fields().clOrdId()));
+        }
+    }
+
     void stopReplaced(Order order, boolean outcome) {
+        renamed(order, outcome);
         respond(
                 order.session,
                 new StopReplacedEncoder()
@@ -406,6 +423,7 @@ final class Outputs {
         Session firm = venue.sessions.get(order.account.clearingSessionId);
         report(
                 firm,
+                order.tag == null ? ClearingFillEncoder.tagEncodingOffset() : ClearingFillEncoder.BLOCK_LENGTH,
                 session -> new ClearingFillEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -426,6 +444,7 @@ final class Outputs {
                         .fee(money.fee())
                         .sinceLastReport(session.sinceLastReport)
                         .reportNumber(firm.reports)
+                        .tag(order.tag == null ? "" : order.tag)
                         .timeline(venue.timelineInReports())
                         .proceeds(money.proceeds())
                         .funding(money.funding())
@@ -436,6 +455,7 @@ final class Outputs {
         Session firm = venue.sessions.get(account.clearingSessionId);
         report(
                 firm,
+                ClearingBalanceChangedEncoder.BLOCK_LENGTH,
                 session -> new ClearingBalanceChangedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -604,11 +624,12 @@ final class Outputs {
         send(Channel.RESPONSE, session.id, ++session.responses, message);
     }
 
-    private void report(Session firm, Function<Session, MessageEncoderFlyweight> copyFor) {
+    private void report(Session firm, int blockLength, Consumer<Session> encodeFor) {
         firm.reports++;
         for (int index = 0; index <= firm.laterSessions.size(); index++) {
             Session session = index == 0 ? firm : firm.laterSessions.get(index - 1);
-            tellEngine(session, copyFor.apply(session));
+            encodeFor.accept(session);
+            send(Channel.CLEARING, session.id, ++session.clearingMessages, blockLength);
             session.sinceLastReport = 0;
         }
     }

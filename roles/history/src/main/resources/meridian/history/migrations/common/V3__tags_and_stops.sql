@@ -17,4 +17,5 @@ alter table abandoned_order_events add column trigger_source text;
 alter table abandoned_order_events add column tag text;
 
 create index order_events_by_tag on order_events (account_id, tag) where tag is not null;
+create index new_tags_by_order on order_events (account_id, session_id, order_ref, sequence) where event = 'Replaced' and tag is not null;
 create index cancels_by_account on order_events (account_id, time_nanos) where event = 'Cancelled';
