@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { createHmac } from 'node:crypto';
 import ccxt from 'ccxt';
-import { connect, createKey, eventually, meridian, url } from './venue.js';
+import { connect, createKey, eventually, meridian, startWebServer, url } from './venue.js';
 
 const SPOT = 'BTC/USD';
 const PERPETUAL = 'BTC/USD:USD';
@@ -150,7 +150,7 @@ async function money() {
 function signed(path, body, { key, secret } = keys.bob, time = Date.now()) {
   const signature = createHmac('sha256', secret).update(`${time}${key}30000${body}`).digest('hex');
   const headers = { 'X-BAPI-API-KEY': key, 'X-BAPI-TIMESTAMP': time, 'X-BAPI-RECV-WINDOW': 30_000, 'X-BAPI-SIGN': signature };
-  return (at = path, sent = body) => eventually(async () => (await fetch(`${url}/v5/order/${at}`, { method: 'POST', headers, body: sent })).json());
+  return (at = path, sent = body, server = url) => eventually(async () => (await fetch(`${server}/v5/order/${at}`, { method: 'POST', headers, body: sent })).json());
 }
 
 async function mistakes() {
@@ -186,6 +186,30 @@ async function mistakes() {
   assert.deepEqual((await bob.fetchOpenOrders(SPOT)).map((open) => pick(open, 'id', 'price')), [[orderId, 59_000.07]]);
 }
 
+/** Each would succeed by now, and the second server starts after they were answered. */
+async function replaysAtAnotherServer() {
+  const name = { category: 'spot', symbol: 'BTC-USD', orderLinkId: 'replayed' };
+  const requests = [
+    ['cancel', name, 110001],
+    ['amend', { ...name, qty: '0.2' }, 110001],
+    ['cancel-all', { category: 'spot' }, 0],
+    ['cancel-all', { category: 'spot', orderFilter: 'Order' }, 0],
+    ['create', { ...name, orderLinkId: 'taker', side: 'Buy', orderType: 'Limit', qty: '0.01', price: '60000', timeInForce: 'PostOnly' }, 170210],
+  ].map(([path, fields, code]) => ({ send: signed(path, JSON.stringify(fields)), code }));
+  const ask = await alice.createOrder(SPOT, 'limit', 'sell', 0.01, 60_000);
+  for (const { send, code } of requests) assert.equal((await send()).retCode, code);
+  await alice.cancelOrder(ask.id, SPOT);
+  const { id } = await bob.createOrder(SPOT, 'limit', 'buy', 0.1, 59_000, { clientOrderId: name.orderLinkId });
+
+  const second = await startWebServer();
+  for (const { send } of requests) assert.match((await send(undefined, undefined, second.url)).retMsg, /has had its answer/);
+  const race = signed('amend', JSON.stringify({ ...name, price: '59001' }));
+  const answers = await Promise.all([url, second.url, url].map((server) => race(undefined, undefined, server)));
+  assert.deepEqual(answers.map((answer) => answer.retCode).sort(), [0, 10002, 10002]);
+  second.kill();
+  await eventually(async () => assert.deepEqual((await bob.fetchOpenOrders(SPOT)).map((open) => pick(open, 'id', 'amount', 'price')), [[id, 0.1, 59_001]]));
+}
+
 async function revoking() {
   const ended = assert.rejects(reader.watchMyTrades(), ccxt.NetworkError);
   await meridian(`api-key revoke ${keys.reader.key}`);
@@ -208,5 +232,6 @@ await overTheSocket(SPOT);
 await overTheSocket(PERPETUAL);
 await money();
 await mistakes();
+await replaysAtAnotherServer();
 await revoking();
 process.exit(0);

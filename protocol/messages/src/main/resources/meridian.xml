@@ -164,6 +164,7 @@
       <validValue name="InvalidExpiry" sinceVersion="4">81</validValue>
       <validValue name="NotInAuction" sinceVersion="4">82</validValue>
       <validValue name="BookCrossed" sinceVersion="4">83</validValue>
+      <validValue name="Replayed" sinceVersion="4">84</validValue>
       <validValue name="TooManySubAccounts" sinceVersion="4">100</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
@@ -335,6 +336,12 @@
     <field name="bids" id="4" type="uint8"/>
     <field name="asks" id="5" type="uint8"/>
     <field name="entries" id="6" type="QuoteEntries"/>
+  </sbe:message>
+  <!-- Acts at most once, however often it is sent. The rest of its block is the request that it carries, with a header of its own. -->
+  <sbe:message name="Once" id="17" sinceVersion="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="madeAt" id="3" type="int64"/>
   </sbe:message>
   <!-- One FIX message of a trader. The rest of its block is the request that it carries, with a header of its own. -->
   <sbe:message name="FixRequest" id="19" sinceVersion="4">

@@ -59,6 +59,7 @@ import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
@@ -120,6 +121,7 @@ final class Requests {
     private final Cancels cancels;
     private final TimeLimits timeLimits;
     private final FixRequests fix;
+    private final OnceRequests once;
     private final Staff staff;
     private final OrderRequest newOrder;
     private final CancelRequest cancel;
@@ -154,6 +156,12 @@ final class Requests {
                 FixRequestDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Trader),
                 withDone(fix, FixRequests::flaw));
+        this.once = new OnceRequests(input, state, responses.breach);
+        route(
+                OnceDecoder.TEMPLATE_ID,
+                OnceDecoder.BLOCK_LENGTH,
+                bit(SessionKind.Trader),
+                withDone(once, OnceRequests::checkVersion));
         routeTraders(trading.massCancels());
         routeTags(trading.extendedEntry(), trading.accountOrders());
         routeMakers(trading.massQuotes(), trading.protection());
@@ -214,8 +222,12 @@ final class Requests {
         if (session.isDisabled() || session.isLocked()) {
             return session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.LoginEnded;
         }
+        boolean isReplay = input.templateId() == OnceDecoder.TEMPLATE_ID && !once.open(session);
         if (Envelope.isShed(input.templateId(), input.length()) && input.isWellFramed()) {
             return RejectReason.Overloaded; // Not the trader's fault, so it is free.
+        }
+        if (isReplay) {
+            return once.replayed(session);
         }
         if (session.account() != 0) {
             ticket.account.moveTo(session.account());

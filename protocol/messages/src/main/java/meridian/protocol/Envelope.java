@@ -15,6 +15,7 @@ import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
@@ -30,6 +31,7 @@ public final class Envelope {
     public static final int MIN_REQUEST_BYTES = REQUEST_ID_OFFSET + Long.BYTES;
     public static final int MAX_REQUEST_BYTES = 1024;
     public static final int FIX_CARGO_OFFSET = HEADER_BYTES + FixRequestDecoder.BLOCK_LENGTH;
+    public static final int ONCE_CARGO_OFFSET = HEADER_BYTES + OnceDecoder.BLOCK_LENGTH;
     public static final int MIN_RESPONSE_BYTES = HEADER_BYTES + DoneDecoder.BLOCK_LENGTH;
 
     /** The deadline, or the time of observation, of a request that was made in an earlier timeline. */
@@ -76,12 +78,18 @@ public final class Envelope {
         return field == 0 ? 0 : request.getLong(offset + field, LITTLE_ENDIAN);
     }
 
-    /** Where the request begins that a {@code FixRequest} carries, and by which it is admitted. It is 0 if there is none. */
+    /** Where the request begins that a {@code FixRequest} or a {@code Once} carries, and by which it is admitted. It is 0 if there is none. */
     public static int cargoOffset(DirectBuffer request, int offset, int length) {
-        return length >= FIX_CARGO_OFFSET + MIN_REQUEST_BYTES
-                        && templateId(request, offset) == FixRequestDecoder.TEMPLATE_ID
-                ? FIX_CARGO_OFFSET
-                : 0;
+        int cargo = cargoOffset(templateId(request, offset));
+        return length >= cargo + MIN_REQUEST_BYTES ? cargo : 0;
+    }
+
+    private static int cargoOffset(int templateId) {
+        return switch (templateId) {
+            case FixRequestDecoder.TEMPLATE_ID -> FIX_CARGO_OFFSET;
+            case OnceDecoder.TEMPLATE_ID -> ONCE_CARGO_OFFSET;
+            default -> 0;
+        };
     }
 
     private static int deadlineField(DirectBuffer request, int offset, int length) {
@@ -133,7 +141,7 @@ public final class Envelope {
     }
 
     public static void setDeadline(MutableDirectBuffer request, int offset, long venueNanos) {
-        int cargo = templateId(request, offset) == FixRequestDecoder.TEMPLATE_ID ? FIX_CARGO_OFFSET : 0;
+        int cargo = cargoOffset(templateId(request, offset));
         request.putLong(offset + cargo + DEADLINE_OFFSET, venueNanos, LITTLE_ENDIAN);
     }
 

@@ -54,7 +54,7 @@ public final class OrderTrail implements OutputHandler {
         Core core = past.coreAt(created - 1, this);
         past.readWhile(created, to, () -> !finished, (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
             int templateId = kind == RecordKind.REQUEST && length >= Envelope.MIN_REQUEST_BYTES
-                    ? Envelope.templateId(payload, offset)
+                    ? Envelope.templateId(payload, offset + Envelope.cargoOffset(payload, offset, length))
                     : 0;
             if (sequence == created) {
                 if (entry != 0
@@ -81,7 +81,8 @@ public final class OrderTrail implements OutputHandler {
     }
 
     private boolean names(int templateId, DirectBuffer request, int offset, int length) {
-        int refAt = HEADER_BYTES
+        int refAt = Envelope.cargoOffset(request, offset, length)
+                + HEADER_BYTES
                 + (templateId == CancelOrderDecoder.TEMPLATE_ID
                         ? CancelOrderDecoder.orderRefEncodingOffset()
                         : ReplaceOrderDecoder.orderRefEncodingOffset());

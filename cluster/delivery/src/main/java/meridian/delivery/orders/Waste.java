@@ -10,6 +10,7 @@ import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
@@ -38,11 +39,12 @@ public final class Waste {
     private static final int UNIT_BYTES = 64;
     private static final int OPERATORS_REQUEST_BYTES = 3 * UNIT_BYTES;
 
-    /** The sequence charges nothing for the first three. The next two are not requests at all, and a session may have no rate limit. The last has claimed the privileges of a close. */
+    /** The sequence charges nothing for the first four. The next two are not requests at all, and a session may have no rate limit. The last has claimed the privileges of a close. */
     private static final Set<RejectReason> REFUSALS = EnumSet.of(
             RejectReason.SessionDisabled,
             RejectReason.LoginEnded,
             RejectReason.AccountBlocked,
+            RejectReason.Replayed,
             RejectReason.Malformed,
             RejectReason.UnknownRequest,
             RejectReason.WouldNotReduce);
@@ -75,6 +77,7 @@ public final class Waste {
                     case MassQuoteDecoder.TEMPLATE_ID ->
                         Quotes.blockLength(Math.min(Quotes.MAX_ENTRIES, Quotes.entries(request, offset, length)));
                     case FixRequestDecoder.TEMPLATE_ID -> Envelope.FIX_CARGO_OFFSET + ExtendedOrderDecoder.BLOCK_LENGTH;
+                    case OnceDecoder.TEMPLATE_ID -> Envelope.ONCE_CARGO_OFFSET + ExtendedOrderDecoder.BLOCK_LENGTH;
                     default -> NewOrderDecoder.BLOCK_LENGTH;
                 };
     }

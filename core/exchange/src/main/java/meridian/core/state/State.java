@@ -50,6 +50,8 @@ public final class State {
     public final Expiries expiries = store.add(new Expiries(this));
     public final Orders orders = store.add(new Orders(this));
     public final Tags tags = store.add(new Tags(this));
+    public final Nonces nonces = store.add(new Nonces(this));
+    final NonceHorizons nonceHorizons = store.add(new NonceHorizons(store));
     public final Auctions auctions = store.add(new Auctions(this));
     public final Timers timers = store.add(new Timers(this));
     public final Protections protections = store.add(new Protections(store, passing));

@@ -42,16 +42,17 @@ public final class Input {
         readHeader(length);
     }
 
-    /** The template of the request that a {@code FixRequest} carries, or 0 if it carries none. */
+    /** The template of the request that a {@code FixRequest} or a {@code Once} carries, or 0 if it carries none. */
     public int cargoTemplateId() {
         int cargo = Envelope.cargoOffset(buffer, HEADER, length());
         return cargo == 0 ? 0 : Envelope.templateId(buffer, HEADER + cargo);
     }
 
-    /** Puts that request in the place of the {@code FixRequest}, which has been transcribed whole by now. */
+    /** Puts that request in the place of its carrier, which has been transcribed whole by now. */
     public void unloadCargo() {
-        int length = length() - Envelope.FIX_CARGO_OFFSET;
-        System.arraycopy(bytes, HEADER + Envelope.FIX_CARGO_OFFSET, bytes, HEADER, length);
+        int cargo = Envelope.cargoOffset(buffer, HEADER, length());
+        int length = length() - cargo;
+        System.arraycopy(bytes, HEADER + cargo, bytes, HEADER, length);
         readHeader(length);
     }
 

@@ -3,6 +3,7 @@ package meridian.frontend.web;
 import io.vertx.core.MultiMap;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +26,11 @@ final class Keyring {
     private static final long MOST_AHEAD_MILLIS = 1_000;
 
     /** @param signature in small letters */
-    record Signed(Key key, String signature, long expiresMillis) {}
+    record Signed(Key key, String signature, long timestampMillis) {
+        long nonce() {
+            return HexFormat.fromHexDigitsToLong(signature, 0, 2 * Long.BYTES);
+        }
+    }
 
     private final WebSettings settings;
     private final Map<ApiKey, Key> known = new ConcurrentHashMap<>();
@@ -66,7 +71,7 @@ final class Keyring {
         return key;
     }
 
-    /** Returns when its window ends. */
+    /** Returns the timestamp. */
     static long requireFresh(Query headers) {
         long windowMillis = headers.number(WINDOW, USUAL_WINDOW_MILLIS, 1, LONGEST_WINDOW_MILLIS);
         long nowMillis = System.currentTimeMillis();
@@ -76,7 +81,7 @@ final class Keyring {
                     "the timestamp must be from " + windowMillis + " ms before the server's time, which is " + nowMillis
                             + ", to " + MOST_AHEAD_MILLIS + " ms after it");
         }
-        return nowMillis - ageMillis + windowMillis;
+        return nowMillis - ageMillis;
     }
 
     private Key verify(String keyText, String prefix, byte[] payload, String signature) {

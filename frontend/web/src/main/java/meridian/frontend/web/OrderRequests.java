@@ -15,6 +15,7 @@ import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.OnceEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.SelfTradeRule;
@@ -76,7 +77,7 @@ final class OrderRequests {
 
     private OrderRequests() {}
 
-    /** An order without an ID of the client's is tagged with its signature, so that a replay of the request makes no second order. */
+    /** An order without an ID of the client's is tagged with its signature, so that the answer to a replay of the request can name it. */
     static String tag(Query order, String signature) {
         if (order.has("orderLinkId")) {
             return linkId(order, "orderLinkId");
@@ -161,6 +162,16 @@ final class OrderRequests {
         return encode(
                 new MassCancelEncoder(),
                 request -> request.instrumentId((short) instrumentId).wholeAccount(Flag.Yes));
+    }
+
+    /** The venue carries out at most one request under a signature, whichever server sends it. An empty one only uses the signature up. */
+    static UnsafeBuffer once(Keyring.Signed signed, byte[] request) {
+        UnsafeBuffer once = new UnsafeBuffer(new byte[Envelope.ONCE_CARGO_OFFSET + request.length]);
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        Envelope.begin(new OnceEncoder(), header, once, 0).nonce(signed.nonce()).madeAt(signed.timestampMillis());
+        header.blockLength(once.capacity() - Envelope.HEADER_BYTES);
+        once.putBytes(Envelope.ONCE_CARGO_OFFSET, request);
+        return once;
     }
 
     /** Empty if the request names no order. */

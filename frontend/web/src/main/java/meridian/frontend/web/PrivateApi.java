@@ -10,12 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The signed requests of the REST API, and what the private WebSockets need. */
 record PrivateApi(
-        Keyring keyring,
-        SpentSignatures spent,
-        Trading trading,
-        AccountEndpoints accounts,
-        KeyQueries queries,
-        AccountStreams streams) {
+        Keyring keyring, Trading trading, AccountEndpoints accounts, KeyQueries queries, AccountStreams streams) {
     private static final String ORDER_PATH = "/v5/order/";
 
     static boolean takesPost(String path) {
@@ -32,21 +27,10 @@ record PrivateApi(
             throw refusal;
         }
         signed.key().payer(address).admit();
-        if (spent.has(signed)) {
-            throw Refusal.outsideWindow("this very request has had its answer; sign a new one");
-        }
         return trading.carryOut(
-                        path.substring(ORDER_PATH.length()),
-                        new Trading.Instruction(
-                                signed.key(), Query.of(JsonText.object(body)), signed.signature(), receivedNanos))
-                .whenComplete((result, failure) -> {
-                    // The venue knows an order's repeats by their tag, and names the order to them.
-                    if (failure == null
-                            ? !path.endsWith("create")
-                            : failure.getCause() instanceof Refusal refusal && Rejections.isFinal(refusal)) {
-                        spent.add(signed);
-                    }
-                });
+                path.substring(ORDER_PATH.length()),
+                new Trading.Instruction(
+                        signed.key(), Query.of(JsonText.object(body)), Optional.of(signed), receivedNanos));
     }
 
     /** Empty if the path is no private one. */

@@ -10,11 +10,6 @@ final class Rejections {
 
     private Rejections() {}
 
-    /** Whether its sender will take the request as not carried out, and not send it again. */
-    static boolean isFinal(Refusal refusal) {
-        return refusal.httpStatus == 200 && refusal.retCode != DUPLICATE && refusal.retCode != Refusal.TOO_MANY;
-    }
-
     static Refusal noSuchOrder() {
         return Refusal.rejected(110_001, "the account has no such open order on this book");
     }
@@ -30,13 +25,8 @@ final class Rejections {
             case NotPermitted -> Refusal.rejected(10_005, "this key may only read");
             case AccountBlocked -> Refusal.rejected(10_008, text);
             case UnknownOrder -> noSuchOrder();
-            case DuplicateTag -> {
-                String orderId = AccountDocuments.orderId((int) rejection.allowed(), rejection.actual());
-                yield Refusal.rejected(
-                                DUPLICATE,
-                                "this orderLinkId, or this very request, has already made the order " + orderId)
-                        .with(JsonObject.of("orderId", orderId));
-            }
+            case DuplicateTag -> duplicate(rejection);
+            case Replayed -> rejection.actual() != 0 ? duplicate(rejection) : replayed();
             case InsufficientFunds -> Refusal.rejected(170_131, text);
             case InsufficientMargin -> Refusal.rejected(110_007, text);
             case InvalidPrice, OutsidePriceBand, InvalidTriggerPrice -> Refusal.rejected(110_003, text);
@@ -47,5 +37,17 @@ final class Rejections {
             case NotionalTooSmall -> Refusal.rejected(110_094, text);
             default -> Refusal.rejected(170_210, text);
         };
+    }
+
+    private static Refusal replayed() {
+        return Refusal.outsideWindow(
+                "this very request has had its answer, or later ones overtook it long ago; sign a new one");
+    }
+
+    private static Refusal duplicate(Response.Rejected rejection) {
+        String orderId = AccountDocuments.orderId((int) rejection.allowed(), rejection.actual());
+        return Refusal.rejected(
+                        DUPLICATE, "this orderLinkId, or this very request, has already made the order " + orderId)
+                .with(JsonObject.of("orderId", orderId));
     }
 }

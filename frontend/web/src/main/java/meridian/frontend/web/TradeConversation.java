@@ -8,6 +8,7 @@ import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A WebSocket that takes orders. It signs once, and each request then carries only its time. */
@@ -82,7 +83,7 @@ final class TradeConversation extends Conversation {
                 return api.trading()
                         .carryOut(
                                 operation.substring(ORDER.length()),
-                                new Trading.Instruction(key, Query.of(fields), "", receivedNanos));
+                                new Trading.Instruction(key, Query.of(fields), Optional.empty(), receivedNanos));
             }
             default -> throw Refusal.badParameter("op must be auth, order.create, order.amend, order.cancel or ping");
         }

@@ -2,6 +2,7 @@ package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,12 +26,22 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     private static final long LISTING_MILLIS = 300;
 
     private static final int MOST_LISTED = 500;
+    private static final Set<RejectReason> ONLY_CANCELS =
+            Set.of(RejectReason.RateLimit, RejectReason.AccountBlocked, RejectReason.CancelUnfinished);
 
     /**
-     * @param signature empty if the request has none of its own
+     * @param signed empty if the request has no signature of its own
      * @param receivedNanos from before its timestamp was checked
      */
-    record Instruction(Key key, Query fields, String signature, long receivedNanos) {}
+    record Instruction(Key key, Query fields, Optional<Keyring.Signed> signed, long receivedNanos) {
+        String signature() {
+            return signed.map(Keyring.Signed::signature).orElse("");
+        }
+
+        UnsafeBuffer once(UnsafeBuffer request) {
+            return signed.map(by -> OrderRequests.once(by, request.byteArray())).orElse(request);
+        }
+    }
 
     CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction) {
         Query fields = instruction.fields();
@@ -62,7 +73,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     private CompletableFuture<JsonObject> send(
             Instruction instruction, UnsafeBuffer request, Market market, String tag) {
         int sessionId = instruction.key().sessionId();
-        return send(instruction, request).thenApply(outcome -> {
+        return send(instruction, instruction.once(request)).thenApply(outcome -> {
             if (outcome instanceof Response.OrderAccepted order) {
                 accepted.add(order.header());
                 return AccountDocuments.names(sessionId, order.orderRef(), tag);
@@ -96,21 +107,28 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         Set<Integer> bookIds = markets.idsFor(instruction.fields());
         OrderFilter filter = OrderFilter.of(instruction.fields());
         Function<QueryClient, List<OwnOrder>> listing = venue -> AccountEndpoints.openOrders(venue, bookIds, filter);
+        CompletableFuture<Void> claim = claim(instruction);
         if (!filter.equals(OrderFilter.ALL)) {
-            // A cancel of nothing gives the list a record to reflect, which is later than any order that has been
-            // acknowledged.
-            return send(
-                            instruction,
-                            OrderRequests.cancel(
-                                    0, OrderName.of(instruction.key().sessionId(), 0)))
-                    .thenCompose(outcome -> queries.ask(instruction.key(), listing))
+            // The list then reflects the claim's record, which is later than any order that has been acknowledged.
+            return claim.thenCompose(claimed -> queries.ask(instruction.key(), listing))
                     .thenCompose(orders -> cancel(instruction, orders, Set.of()));
         }
-        return queries.ask(instruction.key(), listing)
+        CompletableFuture<List<OwnOrder>> listed = queries.ask(instruction.key(), listing)
                 .completeOnTimeout(List.of(), LISTING_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(unanswered -> List.of())
+                .exceptionally(unanswered -> List.of());
+        return claim.thenCompose(claimed -> listed)
                 .thenCompose(orders ->
                         cancel(instruction, orders.stream().limit(MOST_LISTED).toList(), bookIds));
+    }
+
+    /** Uses up the signature of an instruction that takes many requests. The venue does that even for a key that may only cancel just now. */
+    private CompletableFuture<Void> claim(Instruction instruction) {
+        return send(instruction, OrderRequests.once(instruction.signed().orElseThrow(), new byte[0]))
+                .thenAccept(outcome -> {
+                    if (outcome instanceof Response.Rejected rejection && !ONLY_CANCELS.contains(rejection.reason())) {
+                        throw Rejections.of(rejection, RejectionText.IN_UNITS);
+                    }
+                });
     }
 
     private CompletableFuture<JsonObject> cancel(

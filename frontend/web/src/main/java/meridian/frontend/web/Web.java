@@ -51,7 +51,6 @@ public final class Web implements AutoCloseable {
         AcceptanceTimes accepted = new AcceptanceTimes();
         return new PrivateApi(
                 new Keyring(settings),
-                new SpentSignatures(),
                 new Trading(markets, books, new KeySessions(orderThread, gateways), queries, accepted),
                 new AccountEndpoints(markets, books, history, accepted),
                 queries,

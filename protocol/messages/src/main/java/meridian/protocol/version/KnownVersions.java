@@ -25,6 +25,7 @@ import meridian.protocol.sbe.MarginReportEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.MoveFundsEncoder;
+import meridian.protocol.sbe.OnceEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.OrderQueryEncoder;
@@ -86,6 +87,10 @@ public final class KnownVersions {
             .withFields(MassCancelEncoder.TEMPLATE_ID, MassCancelEncoder.wholeAccountEncodingOffset())
             .withFields(OpenSessionEncoder.TEMPLATE_ID, OpenSessionEncoder.readOnlyEncodingOffset())
             .withFields(RejectedEncoder.TEMPLATE_ID, RejectedEncoder.allowedEncodingOffset())
+            // Requests that act once.
+            .withMessage(OnceEncoder.TEMPLATE_ID)
+            .withState("nonce")
+            .withState("nonceHorizon")
             // Following an account.
             .withMessage(ResponseOfEncoder.TEMPLATE_ID)
             .withMessage(FollowedThroughEncoder.TEMPLATE_ID)

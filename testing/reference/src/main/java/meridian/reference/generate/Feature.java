@@ -14,6 +14,7 @@ import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
+import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.OpenSubAccountDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
@@ -28,8 +29,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The parts of cluster version 4 that a sequence can use. One that uses none stays on version 3. */
 public enum Feature {
     STOPS(ReplaceStopDecoder.TEMPLATE_ID),
-    /** Also another session's orders, buys by amount and keys. */
-    TAGS(CancelAccountOrderDecoder.TEMPLATE_ID, ReplaceAccountOrderDecoder.TEMPLATE_ID),
+    /** Also another session's orders, buys by amount, keys and nonces. */
+    TAGS(CancelAccountOrderDecoder.TEMPLATE_ID, ReplaceAccountOrderDecoder.TEMPLATE_ID, OnceDecoder.TEMPLATE_ID),
     AMENDMENTS(AmendInstrumentDecoder.TEMPLATE_ID, AmendAccountDecoder.TEMPLATE_ID, AmendSessionDecoder.TEMPLATE_ID),
     /** Also protection and timers. */
     QUOTES(MassQuoteDecoder.TEMPLATE_ID, SetProtectionDecoder.TEMPLATE_ID, CancelAfterDecoder.TEMPLATE_ID),

@@ -136,6 +136,9 @@ public final class SequenceGenerator implements OutputHandler {
                         operators.openTrader(dice.favourite(world.owners), dice.oneOf(0, 0, 1_000), false)));
         weigh(Feature.TAGS, 1, unspoiled(3, backlogs::outliveATag));
         weigh(Feature.TAGS, 1, unspoiled(12, backlogs::cancelWholeAccountOverTenThousand));
+        Replays replays = new Replays(dice, world, tape, orders, nodes);
+        weigh(Feature.TAGS, 200, replays::any);
+        weigh(Feature.TAGS, 1, unspoiled(3, replays::outnumberTheQueue));
         Amendments amendments = new Amendments(dice, world, tape);
         weigh(Feature.AMENDMENTS, 30, () -> amendments.amend(dice.favourite(world.markets)));
         weigh(Feature.AMENDMENTS, 5, amendments::amendAccount);

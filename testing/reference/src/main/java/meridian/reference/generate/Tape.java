@@ -53,12 +53,16 @@ final class Tape {
         return start(encoder, buffer);
     }
 
-    /** Makes the message that has been started the cargo of a new one. */
     FixRequestEncoder carry(MessageEncoderFlyweight cargo) {
+        return carry(cargo, new FixRequestEncoder());
+    }
+
+    /** Makes the message that has been started the cargo of a new one. */
+    <T extends MessageEncoderFlyweight> T carry(MessageEncoderFlyweight cargo, T carrier) {
         int length = HEADER + cargo.encodedLength();
         byte[] bytes = Arrays.copyOf(buffer.byteArray(), dice.spoils() ? spoil(length) : length);
-        FixRequestEncoder request = start(new FixRequestEncoder());
-        buffer.putBytes(HEADER + FixRequestEncoder.BLOCK_LENGTH, bytes);
+        T request = start(carrier);
+        buffer.putBytes(HEADER + carrier.sbeBlockLength(), bytes);
         leaveOff(-bytes.length);
         return request;
     }

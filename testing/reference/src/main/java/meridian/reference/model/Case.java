@@ -156,6 +156,7 @@ public enum Case {
     // Tags, an account's orders, buys by amount and keys
     TAG_OF_ENDED_ORDER_REPEATED,
     TAG_FORGOTTEN,
+    NONCE_FORGOTTEN,
     NO_PLACE_FOR_TAG,
     ORDER_FOUND_BY_TAG,
     ORDER_OF_ANOTHER_SESSION,

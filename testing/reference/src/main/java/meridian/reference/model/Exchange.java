@@ -41,6 +41,7 @@ import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
@@ -172,6 +173,7 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new AmendSessionDecoder(), OPERATORS, amendments::amendSession);
         requests.thenDone(new StartAuctionDecoder(), OPERATORS, auctions::start);
         requests.on(new FixRequestDecoder(), TRADERS, (session, request) -> fix.answer(session));
+        requests.thenDone(new OnceDecoder(), TRADERS, once -> venue.requireFinal(4));
         requests.on(new SetRolesDecoder(), OPERATORS, (sender, request) -> {
             roles.set(sender, request);
             outputs.done(sender);

@@ -32,6 +32,7 @@ final class Requests {
     private final Timers timers;
     private final FixRequests fix;
     private final StaffRoles roles;
+    private final Nonces nonces;
     private final ById<Kind<?>> kindsByTemplate = new ById<>();
     private int declaredVersion = Governance.FIRST_VERSION;
 
@@ -45,6 +46,7 @@ final class Requests {
     Requests(Venue venue, Outputs outputs, OrderChanges changes, Timers timers, FixRequests fix, StaffRoles roles) {
         this.fix = fix;
         this.roles = roles;
+        this.nonces = new Nonces(venue);
         this.venue = venue;
         this.outputs = outputs;
         this.changes = changes;
@@ -70,12 +72,16 @@ final class Requests {
 
     void perform(Session session, Payload payload) {
         fix.unwrap(session);
-        int length = payload.length();
         require(!session.disabled, RejectReason.SessionDisabled);
         require(!session.locked, RejectReason.LoginEnded);
+        boolean replay = nonces.open(session, payload);
+        int length = payload.length();
         require(
                 length != SHED_BYTES || !payload.isFramed() || payload.template() != ShedDecoder.TEMPLATE_ID,
                 RejectReason.Overloaded);
+        if (replay) {
+            throw nonces.rejectionOfReplay(session, payload);
+        }
 
         // Checks 3 to 7 change nothing, so they can run early, to tell whether this is a useful cancel.
         Kind<?> kind = null;

@@ -1,0 +1,63 @@
+package meridian.core;
+
+import meridian.core.state.Session;
+import meridian.core.state.State;
+import meridian.core.state.Tag;
+import meridian.core.state.Tags;
+import meridian.core.store.Table;
+import meridian.core.wire.Breach;
+import meridian.core.wire.Input;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
+import meridian.protocol.sbe.OnceDecoder;
+import meridian.protocol.sbe.RejectReason;
+
+/** Spends the nonce of a {@code Once}, and leaves the request that it carries to {@link Requests}. */
+final class OnceRequests {
+    private final Input input;
+    private final State state;
+    private final Breach breach;
+    private final OnceDecoder request;
+    private final ExtendedOrderDecoder order;
+    private final Tag tag = new Tag();
+
+    OnceRequests(Input input, State state, Breach breach) {
+        this.input = input;
+        this.state = state;
+        this.breach = breach;
+        request = input.bind(new OnceDecoder()::wrap);
+        order = input.bind(new ExtendedOrderDecoder()::wrap);
+    }
+
+    /** Returns false if it is a replay. Afterwards the input is the cargo, if it was sound and had one. */
+    boolean open(Session session) {
+        if (!input.isWhole(OnceDecoder.TEMPLATE_ID, OnceDecoder.BLOCK_LENGTH)
+                || !session.mayTrade()
+                || checkVersion() != null) {
+            return true;
+        }
+        boolean isFresh = state.nonces.spend(session.id(), request.nonce(), request.madeAt());
+        int cargo = input.cargoTemplateId();
+        if (cargo != 0 && cargo != OnceDecoder.TEMPLATE_ID && cargo != FixRequestDecoder.TEMPLATE_ID) {
+            input.unloadCargo();
+        }
+        return isFresh;
+    }
+
+    RejectReason checkVersion() {
+        return state.version.finalised() < 4 ? RejectReason.FeatureNotActive : null;
+    }
+
+    /** Whoever has lost an order's outcome, and sends the same bytes again, is told which order they made. */
+    RejectReason replayed(Session session) {
+        Tags tags = state.tags;
+        int taken = Table.NONE;
+        if (input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)) {
+            order.getTag(tag.bytes, 0);
+            taken = tag.pack() ? tags.find(session.account(), tag) : Table.NONE;
+        }
+        return taken == Table.NONE
+                ? RejectReason.Replayed
+                : breach.of(RejectReason.Replayed, tags.orderId(taken), tags.session(taken), tags.orderRef(taken));
+    }
+}

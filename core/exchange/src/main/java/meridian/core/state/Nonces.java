@@ -1,0 +1,110 @@
+package meridian.core.state;
+
+import java.util.function.IntConsumer;
+import meridian.core.store.Chains;
+import meridian.core.store.Column;
+import meridian.core.store.HashSalt;
+import meridian.core.store.Layout;
+import meridian.core.store.PooledTable;
+import meridian.core.store.Records;
+import meridian.core.store.RowOrder;
+import meridian.core.store.SummedSlabs;
+
+/**
+ * The newest nonces that sessions have spent, in one queue. A session that has had one forgotten can spend only those that were made
+ * later, so none is spent twice, whatever any clock says. A nonce's key is the number of the record that spent it.
+ */
+public final class Nonces extends PooledTable {
+    /** So they take about a hundredth of the room. */
+    private static final long ROOM_PER_NONCE_BYTES = 8_192;
+
+    private static final Layout LAYOUT = Layout.chained("nonce", 8);
+    private static final Column SESSION = LAYOUT.unsigned("sessionId", Layout.ID_BITS);
+    private static final Column NONCE = LAYOUT.number("nonce");
+    private static final Column MADE_AT = LAYOUT.number("madeAt");
+
+    private final State state;
+    private final Chains byNonce = new Chains(this);
+    private final SummedSlabs nextByRow;
+    private int oldest = NONE;
+    private int newest = NONE;
+    private int count;
+
+    Nonces(State state) {
+        super(state.store, LAYOUT);
+        this.state = state;
+        this.nextByRow = new SummedSlabs(state.store);
+    }
+
+    /** Returns false, and changes nothing, if the session has spent it before or may have. */
+    public boolean spend(int session, long nonce, long madeAt) {
+        if (madeAt <= state.nonceHorizons.of(session) || has(session, nonce)) {
+            return false;
+        }
+        int row = insert(state.venue.sequence());
+        set(row, SESSION, session);
+        set(row, NONCE, nonce);
+        set(row, MADE_AT, madeAt);
+        enqueue(row);
+        if (count > state.footprint.room() / ROOM_PER_NONCE_BYTES) {
+            forgetOldest();
+        }
+        return true;
+    }
+
+    @Override
+    protected int insert(long key) {
+        return take(key);
+    }
+
+    /** A snapshot has the queue in order. */
+    @Override
+    public void finishRestoring() {
+        for (int row = 1; row <= highestRow(); row++) {
+            enqueue(row);
+        }
+    }
+
+    @Override
+    protected RowOrder rowOrder() {
+        return Records::key;
+    }
+
+    @Override
+    public void forEach(IntConsumer visitor) {
+        forEachInRowOrder(visitor);
+    }
+
+    private boolean has(int session, long nonce) {
+        int row = byNonce.first(hash(session, nonce));
+        while (row != NONE && (get(check(row), NONCE) != nonce || getInt(row, SESSION) != session)) {
+            row = byNonce.next(row);
+        }
+        return row != NONE;
+    }
+
+    private void enqueue(int row) {
+        byNonce.add(row, hash(getInt(row, SESSION), get(row, NONCE)));
+        if (count++ == 0) {
+            oldest = row;
+        } else {
+            nextByRow.setInt(newest, row);
+        }
+        newest = row;
+    }
+
+    private void forgetOldest() {
+        int row = check(oldest);
+        oldest = --count == 0 ? NONE : nextByRow.getInt(row);
+        state.nonceHorizons.raise(getInt(row, SESSION), get(row, MADE_AT));
+        byNonce.remove(row);
+        set(row, SESSION, 0);
+        set(row, NONCE, 0);
+        set(row, MADE_AT, 0);
+        recycle(row);
+    }
+
+    private static int hash(int session, long nonce) {
+        return (int) (HashSalt.mix(Long.rotateLeft(HashSalt.mix(session), Integer.SIZE) + nonce) >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,100 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.SPOT;
+import static meridian.core.fixture.Exchange.level;
+
+import java.io.IOException;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Trader;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.OnceEncoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceOrderEncoder;
+import meridian.protocol.sbe.ShedEncoder;
+import org.junit.jupiter.api.Test;
+
+class OnceTest {
+    private final Exchange exchange = new Exchange(2);
+    private final Trader alice = exchange.trader(SPOT, 1_000_000);
+    private final Trader bob = exchange.trader(SPOT, 1_000_000);
+
+    @Test
+    void aReplayedMassCancelSparesLaterOrdersAlsoAfterASnapshot() throws IOException {
+        alice.buys(5).at(99);
+        cancelAllOnce(alice, 7, 1);
+        exchange.expectBids(SPOT);
+        exchange.goOnBesideACopy();
+
+        alice.buys(3).at(98);
+        cancelAllOnce(alice, 7, 1);
+        alice.isRefused(RejectReason.Replayed);
+        exchange.expectBids(SPOT, level(3, 98));
+    }
+
+    @Test
+    void aRequestThatWasRejectedCannotSucceedLater() {
+        replaceOnce(2);
+        alice.isRefused(RejectReason.UnknownOrder);
+
+        replaceOnce(alice.buys(5).at(99));
+        alice.isRefused(RejectReason.Replayed);
+        exchange.expectBids(SPOT, level(5, 99));
+    }
+
+    @Test
+    void norCanOneThatWasShed() {
+        long order = alice.buys(5).at(99);
+        exchange.send.write(new ShedEncoder()::wrapAndApplyHeader);
+        sendOnce(alice, 7, 1);
+        alice.isRefused(RejectReason.Overloaded);
+
+        replaceOnce(order);
+        alice.isRefused(RejectReason.Replayed);
+    }
+
+    @Test
+    void aFloodThatHasANonceForgottenNeitherRevivesItNorBarsNewOnes() throws IOException {
+        cancelAllOnce(alice, 7, 100);
+        alice.buys(3).at(98);
+        exchange.send.alive(5, 2, 1);
+        for (int nonce = 1; nonce <= 200; nonce++) {
+            cancelAllOnce(bob, nonce, 1_000 + nonce);
+        }
+        exchange.goOnBesideACopy();
+
+        cancelAllOnce(alice, 7, 100);
+        alice.isRefused(RejectReason.Replayed);
+        cancelAllOnce(alice, 8, 100);
+        alice.isRefused(RejectReason.Replayed);
+        cancelAllOnce(alice, 200, 101);
+        exchange.expectBids(SPOT);
+    }
+
+    private void replaceOnce(long orderRef) {
+        exchange.send
+                .write(new ReplaceOrderEncoder()::wrapAndApplyHeader)
+                .orderRef(orderRef)
+                .price(97)
+                .quantity(5);
+        sendOnce(alice, 7, 1);
+    }
+
+    private void cancelAllOnce(Trader trader, long nonce, long madeAt) {
+        exchange.send.write(new MassCancelEncoder()::wrapAndApplyHeader);
+        sendOnce(trader, nonce, madeAt);
+    }
+
+    /** Its cargo is the message that was written last. */
+    private void sendOnce(Trader trader, long nonce, long madeAt) {
+        byte[] cargo = new byte[exchange.send.length()];
+        exchange.send.message().getBytes(0, cargo);
+        exchange.send.write(new OnceEncoder()::wrapAndApplyHeader).nonce(nonce).madeAt(madeAt);
+        exchange.send.message().putBytes(Envelope.ONCE_CARGO_OFFSET, cargo);
+        new MessageHeaderEncoder()
+                .wrap(exchange.send.message(), 0)
+                .blockLength(OnceEncoder.BLOCK_LENGTH + cargo.length);
+        exchange.send.request(trader.session());
+    }
+}
