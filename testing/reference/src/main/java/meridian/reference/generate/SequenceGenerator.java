@@ -103,11 +103,11 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(2, this::startTimeline);
         weigh(1, () -> tape.nowNanos += dice.oneOf(300, 3_000, 70_000) * Tape.MILLISECOND);
         if (!features.isEmpty()) {
-            weighVersionFour();
+            weighVersionFour(scenarios);
         }
     }
 
-    private void weighVersionFour() {
+    private void weighVersionFour(Scenarios scenarios) {
         ExtendedOrders orders = new ExtendedOrders(dice, world, tape, traders);
         MarketMakers makers = new MarketMakers(dice, world, tape, traders);
         Upgrades upgrades = new Upgrades(dice, world, tape, nodes);
@@ -119,6 +119,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(2_500, orders::any);
         weigh(3, unspoiled(1, backlogs::measureFootprint));
         weigh(1, unspoiled(2, backlogs::fillMemory));
+        weigh(1, unspoiled(8, scenarios::catastrophe)); // Among all these it would be too rare to count on.
         weigh(Feature.STOPS, 400, orders::pair);
         weigh(Feature.STOPS, 400, orders::replaceStop);
         weigh(Feature.STOPS, 1, unspoiled(1, backlogs::cascade));
