@@ -1395,6 +1395,17 @@
     <field name="expiresAt" id="20" type="int64"/>
     <field name="tag" id="21" type="OrderTag"/>
   </sbe:message>
+  <sbe:message name="TimelineReport" id="252" sinceVersion="4">
+    <field name="timeline" id="1" type="int64"/>
+    <field name="firstSequence" id="2" type="int64"/>
+    <field name="startedAt" id="3" type="int64"/>
+    <field name="followsLoss" id="4" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="RequestsEndReport" id="253" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="timelineNumber" id="2" type="int32"/>
+    <field name="lastClientOrderId" id="3" type="int64"/>
+  </sbe:message>
   <sbe:message name="MarginReport" id="251" sinceVersion="4">
     <field name="accountId" id="1" type="int32"/>
     <field name="size" id="2" type="int64"/>

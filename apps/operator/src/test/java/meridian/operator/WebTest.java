@@ -88,9 +88,21 @@ class WebTest {
         run("fix.test.js");
     }
 
-    /** It leaves no front end running. */
     @Test
     @Order(4)
+    void afterARestoreEachKeyIsToldAndNoIdNamesASecondThing() throws Exception {
+        run("restore.test.js");
+    }
+
+    @Test
+    @Order(5)
+    void aNewStreamNamesTheOrderOfEveryFill() throws Exception {
+        run("new-streams.test.js");
+    }
+
+    /** It leaves no front end running. */
+    @Test
+    @Order(6)
     void theReleasedCcxtReadsAndWatchesSpotAndPerpetuals() throws Exception {
         run("public.test.js");
     }
@@ -144,27 +156,17 @@ class WebTest {
 
     private static List<String> obey(Process script) throws IOException {
         List<String> output = new ArrayList<>();
-        try (BufferedReader lines = script.inputReader();
-                LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
+        try (BufferedReader lines = script.inputReader()) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 output.add(line);
                 if (line.startsWith(KILL)) {
-                    String name = line.substring(KILL.length());
-                    cluster.process(
-                                    name.equals("leader")
-                                            ? cluster.cluster()
-                                                    .awaitLeader(Duration.ofMinutes(1))
-                                                    .node()
-                                                    .name()
-                                            : name)
-                            .kill();
+                    kill(line.substring(KILL.length()));
                 } else if (line.startsWith(FIX_LOGIN)) {
-                    InetSocketAddress port =
-                            cluster.config().serviceAddresses(NodeRole.CLEARING).get(0);
-                    String password = cluster.passwords().of(Integer.parseInt(line.substring(FIX_LOGIN.length())));
-                    script.outputWriter().append(port.getHostString() + " " + port.getPort() + " " + password);
+                    script.outputWriter().append(fixLogin(Integer.parseInt(line.substring(FIX_LOGIN.length()))));
                 } else if (line.startsWith(COMMAND)) {
-                    String answer = Shell.succeedInTime(directory, line.substring(COMMAND.length()));
+                    String command = line.substring(COMMAND.length())
+                            .replace("PLACE", home.resolve("backup").toString());
+                    String answer = Shell.succeedInTime(directory, command);
                     SECRET.matcher(answer).results().forEach(secret -> SECRETS.add(secret.group(1)));
                     script.outputWriter().append(answer.replace('\n', ' '));
                 } else {
@@ -174,5 +176,33 @@ class WebTest {
             }
         }
         return output;
+    }
+
+    private static String fixLogin(int sessionId) {
+        try (LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
+            InetSocketAddress port =
+                    cluster.config().serviceAddresses(NodeRole.CLEARING).get(0);
+            return port.getHostString() + " " + port.getPort() + " "
+                    + cluster.passwords().of(sessionId);
+        }
+    }
+
+    private static void kill(String victim) {
+        try (LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
+            switch (victim) {
+                case "every node" ->
+                    cluster.config()
+                            .nodes()
+                            .forEach(node -> cluster.process(node.name()).kill());
+                case "every disk" -> cluster.config().nodes().forEach(node -> cluster.wipe(node.name()));
+                case "leader" ->
+                    cluster.process(cluster.cluster()
+                                    .awaitLeader(Duration.ofMinutes(1))
+                                    .node()
+                                    .name())
+                            .kill();
+                default -> cluster.process(victim).kill();
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package meridian.protocol;
 
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /** What clients know a timeline by: the low 40 bits of its ID, which fill a SoupBinTCP session name with hexadecimal digits. */
@@ -9,6 +10,7 @@ public final class TimelineName {
 
     private static final long MASK = (1L << 40) - 1;
     private static final Pattern TEXT = Pattern.compile("[0-9A-Fa-f]{10}");
+    private static final HexFormat DIGITS = HexFormat.of().withUpperCase();
 
     private TimelineName() {}
 
@@ -18,7 +20,7 @@ public final class TimelineName {
 
     /** Takes a name or an ID. */
     public static String format(long timeline) {
-        return String.format("%010X", of(timeline));
+        return DIGITS.toHexDigits(timeline, 10);
     }
 
     /** For a name that a program has kept. It may be empty. */

@@ -109,7 +109,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
     }
 
     /** The {@link TimelineName} of the newest connection. */
-    protected final long connectedTimeline() {
+    public final long connectedTimeline() {
         return timeline;
     }
 

@@ -170,11 +170,19 @@ public final class QueryClient extends SoupReplicaConnection {
 
     /** An account's API keys, oldest first. Those that are disabled have been revoked. */
     public List<SessionTerms> apiKeys(int accountId) {
+        return askAboutSessions(accountId).all(new SessionReportDecoder(), SessionTerms::of);
+    }
+
+    /** The venue's timelines, and in which of them each of an account's orders was placed. */
+    public VenueTimelines timelines(int accountId) {
+        return VenueTimelines.of(askAboutSessions(accountId));
+    }
+
+    private Replies askAboutSessions(int accountId) {
         return ask(() -> request(new ApiKeysQueryEncoder())
-                        .queryId(queryId)
-                        .minSequence(minSequence)
-                        .accountId(accountId))
-                .all(new SessionReportDecoder(), SessionTerms::of);
+                .queryId(queryId)
+                .minSequence(minSequence)
+                .accountId(accountId));
     }
 
     public ReferenceData reference() {

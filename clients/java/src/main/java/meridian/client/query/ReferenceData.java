@@ -11,7 +11,8 @@ import meridian.protocol.sbe.InstrumentReportDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
 
 /** What is listed, in ascending ID, just after the record with this sequence number. */
-public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, List<Instrument> instruments) {
+public record ReferenceData(
+        long sequence, long timeNanos, List<Asset> assets, List<Instrument> instruments, VenueTimelines timelines) {
     public record Asset(int id, String symbol, int decimals) {
         static Asset of(AssetReportDecoder report) {
             return new Asset(report.assetId(), report.symbol(), report.decimals());
@@ -146,7 +147,8 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
                 replies.sequence(),
                 replies.timeNanos(),
                 replies.all(new AssetReportDecoder(), Asset::of),
-                replies.all(new InstrumentReportDecoder(), Instrument::of));
+                replies.all(new InstrumentReportDecoder(), Instrument::of),
+                VenueTimelines.of(replies));
     }
 
     public Optional<Asset> asset(int id) {

@@ -38,7 +38,7 @@ record AccountQueries(Core core, SessionView asker, Reports reports) {
         }
         switch (whole.query().templateId()) {
             case AccountQueryDecoder.TEMPLATE_ID -> reports.account(core.account(accountId));
-            case ApiKeysQueryDecoder.TEMPLATE_ID -> core.apiKeys(accountId).forEach(reports::session);
+            case ApiKeysQueryDecoder.TEMPLATE_ID -> reports.apiKeys(accountId);
             case OrderQueryDecoder.TEMPLATE_ID -> order(accountId, whole.as(new OrderQueryDecoder()));
             default -> {
                 return orders(accountId, whole.as(new OrdersQueryDecoder()));

@@ -18,6 +18,7 @@ import meridian.core.view.OwnOrderView;
 import meridian.core.view.PositionView;
 import meridian.core.view.SessionView;
 import meridian.protocol.QueryLimits;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.AccountReportEncoder;
 import meridian.protocol.sbe.AssetReportEncoder;
 import meridian.protocol.sbe.BalanceReportEncoder;
@@ -30,8 +31,10 @@ import meridian.protocol.sbe.NodeReportEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
 import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.RequestsEndReportEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SubAccountReportEncoder;
+import meridian.protocol.sbe.TimelineReportEncoder;
 import meridian.protocol.sbe.TransferReportEncoder;
 import meridian.protocol.sbe.VenueReportEncoder;
 import meridian.protocol.soup.Packets;
@@ -90,6 +93,32 @@ record Reports(Core core, Packets answer) {
             if (instrument != null) {
                 instrument(instrument);
             }
+        }
+        timelines();
+    }
+
+    void apiKeys(int accountId) {
+        core.apiKeys(accountId).forEach(this::session);
+        timelines();
+        for (int sessionId : core.sessionIdsOf(accountId)) {
+            core.control()
+                    .requestEnds(sessionId)
+                    .forEach(end -> answer.add(new RequestsEndReportEncoder())
+                            .sessionId(sessionId)
+                            .timelineNumber(end.timeline())
+                            .lastClientOrderId(end.lastClientOrderId()));
+        }
+    }
+
+    private void timelines() {
+        if (core.control().version().active() >= 4) {
+            core.control()
+                    .timelines()
+                    .forEach(timeline -> answer.add(new TimelineReportEncoder())
+                            .timeline(TimelineName.of(timeline.id()))
+                            .firstSequence(timeline.firstSequence())
+                            .startedAt(timeline.startedNanos())
+                            .followsLoss(flag(core.control().followsALoss(timeline))));
         }
     }
 

@@ -7,6 +7,7 @@ import meridian.core.state.Accounts;
 import meridian.core.state.Footprint;
 import meridian.core.state.Listeners;
 import meridian.core.state.Logins;
+import meridian.core.state.RequestEnds;
 import meridian.core.state.Session;
 import meridian.core.state.Sessions;
 import meridian.core.state.State;
@@ -49,6 +50,7 @@ public final class Members {
     private final Logins logins;
     private final Timelines timelines;
     private final StreamEnds responseEnds;
+    private final RequestEnds requestEnds;
     private final Footprint footprint;
     private final Account account;
     private final Session session;
@@ -67,6 +69,7 @@ public final class Members {
         this.logins = state.logins;
         this.timelines = state.timelines;
         this.responseEnds = state.responseEnds;
+        this.requestEnds = state.requestEnds;
         this.footprint = state.footprint;
         this.account = new Account(accounts);
         this.session = new Session(sessions);
@@ -297,6 +300,9 @@ public final class Members {
         boolean followsALoss = timelines.followsALoss(timelines.current());
         sessions.forEach(id -> {
             session.moveTo(id).setOutdated(logins.isLoggedIn(logins.check(id)));
+            if (version.finalised() >= 4 && session.kind() == SessionKind.Trader) {
+                requestEnds.record(id, timelines.current() - 1, session.nextClientOrderId() - 1);
+            }
             if (followsALoss) {
                 logins.doubtFrom(id, session.lastResponseNumber() + 1);
             }

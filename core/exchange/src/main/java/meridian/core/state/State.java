@@ -33,6 +33,7 @@ public final class State {
     public final FixOrigins fixOrigins = store.add(new FixOrigins(store));
     public final Listeners listeners = new Listeners(accounts, sessions, logins);
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
+    public final RequestEnds requestEnds = store.add(new RequestEnds(store));
     public final StreamEnds feedEnds = store.add(StreamEnds.named("feedEnds", store, timelines));
     /** Accounts whose equity may have changed, other than by the marks, since the cover was last worked out. */
     public final AccountSet changed = new AccountSet(store);

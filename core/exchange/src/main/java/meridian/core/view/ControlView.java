@@ -7,6 +7,7 @@ import meridian.core.state.Fences;
 import meridian.core.state.Instruments;
 import meridian.core.state.Nodes;
 import meridian.core.state.RejectedRecords;
+import meridian.core.state.RequestEnds;
 import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Timelines;
@@ -59,6 +60,14 @@ public final class ControlView {
                         timelines.firstSequence(number),
                         timelines.startedNanos(number)))
                 .toList();
+    }
+
+    public boolean followsALoss(TimelineView timeline) {
+        return timelines.followsALoss(timeline.number());
+    }
+
+    public List<RequestEnds.End> requestEnds(int sessionId) {
+        return state.requestEnds.of(sessionId);
     }
 
     /** The numbers of the records that were rejected unapplied, ascending. */

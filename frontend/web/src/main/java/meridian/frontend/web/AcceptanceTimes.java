@@ -1,5 +1,6 @@
 package meridian.frontend.web;
 
+import java.util.Arrays;
 import meridian.client.Response;
 
 /** When this server's latest orders were accepted. The core does not keep that, and the history has it only a second later. For any thread. */
@@ -9,14 +10,20 @@ final class AcceptanceTimes {
     /** An order's ID and then its time. */
     private final long[] times = new long[2 * PLACES];
 
-    synchronized void add(Response.Header acceptance) {
+    private long timeline;
+
+    synchronized void add(long itsTimeline, Response.Header acceptance) {
+        if (itsTimeline != timeline) {
+            timeline = itsTimeline;
+            Arrays.fill(times, 0);
+        }
         times[placeOf(acceptance.sequence())] = acceptance.sequence();
         times[placeOf(acceptance.sequence()) + 1] = acceptance.timeNanos();
     }
 
     /** 0 if it is not known. */
-    synchronized long nanosOf(long orderId) {
-        return times[placeOf(orderId)] == orderId ? times[placeOf(orderId) + 1] : 0;
+    synchronized long nanosOf(long presentTimeline, long orderId) {
+        return presentTimeline == timeline && times[placeOf(orderId)] == orderId ? times[placeOf(orderId) + 1] : 0;
     }
 
     private static int placeOf(long orderId) {

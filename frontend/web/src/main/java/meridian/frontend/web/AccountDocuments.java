@@ -30,14 +30,10 @@ final class AccountDocuments {
 
     private AccountDocuments() {}
 
-    static String orderId(int sessionId, long orderRef) {
-        return orderRef == 0 ? "" : sessionId + "-" + orderRef;
-    }
-
-    static JsonObject names(int sessionId, long orderRef, String tag) {
+    static JsonObject names(Ids ids, int sessionId, long orderRef, String tag) {
         return JsonObject.of(
                 "orderId",
-                orderId(sessionId, orderRef),
+                ids.order(sessionId, orderRef),
                 "orderLinkId",
                 tag.startsWith(OrderRequests.UNNAMED) ? "" : tag);
     }
@@ -69,9 +65,9 @@ final class AccountDocuments {
         return order;
     }
 
-    static JsonObject order(OrderState order, Market market) {
+    static JsonObject order(OrderState order, Market market, Ids ids) {
         OrderState.Terms terms = order.terms();
-        JsonObject document = names(order.id().sessionId(), order.id().orderRef(), terms.tag())
+        JsonObject document = names(ids, order.id().sessionId(), order.id().orderRef(), terms.tag())
                 .put("category", market.category())
                 .put("symbol", market.symbol())
                 .put("side", terms.side().name())
@@ -108,12 +104,12 @@ final class AccountDocuments {
         return document;
     }
 
-    static JsonObject execution(AccountHistory.Fill fill, Market market) {
-        return names(fill.order().sessionId(), fill.order().orderRef(), fill.tag())
+    static JsonObject execution(AccountHistory.Fill fill, Market market, Ids ids) {
+        return names(ids, fill.order().sessionId(), fill.order().orderRef(), fill.tag())
                 .put("category", market.category())
                 .put("symbol", market.symbol())
                 .put("side", fill.side().name())
-                .put("execId", Long.toString(fill.executionId()))
+                .put("execId", ids.madeBy(fill.sequence(), fill.executionId()))
                 .put(
                         "execType",
                         switch (fill.liquidity()) {
@@ -171,11 +167,12 @@ final class AccountDocuments {
     }
 
     /** @param balance just after the entry */
-    static JsonObject ledgerEntry(AccountHistory.Entry entry, long balance, Markets markets) {
+    static JsonObject ledgerEntry(AccountHistory.Entry entry, long balance, Markets markets, Ids ids) {
         ReferenceData.Asset asset = markets.asset(entry.assetId());
         String id = "%d-%d-%s-%d-%d"
                 .formatted(entry.sequence(), entry.executionId(), entry.kind(), entry.assetId(), balance);
-        JsonObject document = JsonObject.of("id", id, "currency", asset.symbol(), "kind", entry.kind())
+        JsonObject document = JsonObject.of(
+                        "id", ids.madeBy(entry.sequence(), id), "currency", asset.symbol(), "kind", entry.kind())
                 .put(
                         "type",
                         switch (entry.kind()) {
@@ -191,7 +188,7 @@ final class AccountDocuments {
         return entry.executionId() == 0
                 ? document
                 : document.put("symbol", markets.withId(entry.instrumentId()).symbol())
-                        .put("tradeId", Long.toString(entry.executionId()));
+                        .put("tradeId", ids.madeBy(entry.sequence(), entry.executionId()));
     }
 
     private static JsonObject coin(AccountStatement account, ReferenceData.Asset asset) {

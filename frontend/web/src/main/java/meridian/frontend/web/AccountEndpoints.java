@@ -25,6 +25,10 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
     /** What ccxt knows as one account for spot and perpetuals. */
     private static final int UNIFIED_MARGIN = 6;
 
+    /** ccxt asks these by itself, and keeps a failure to load its markets for all later calls. */
+    private static final Set<String> HOUSEKEEPING =
+            Set.of("/v5/user/query-api", "/v5/account/info", "/v5/asset/coin/query-info");
+
     @FunctionalInterface
     interface Endpoint {
         JsonObject answer(Key key, Query query, QueryClient venue);
@@ -44,7 +48,14 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
                 (key, query, venue) -> past(key, venue).ledger(query);
             default -> null;
         };
-        return Optional.ofNullable(endpoint);
+        return Optional.ofNullable(endpoint).map(found -> HOUSEKEEPING.contains(path) ? found : afterLossNotice(found));
+    }
+
+    private Endpoint afterLossNotice(Endpoint endpoint) {
+        return (key, query, venue) -> {
+            key.lossForRequests.throwIfDue(key.ids(venue, markets));
+            return endpoint.answer(key, query, venue);
+        };
     }
 
     static List<OwnOrder> openOrders(QueryClient venue, Set<Integer> bookIds, OrderFilter filter) {
@@ -55,7 +66,11 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
 
     private AccountPast past(Key key, QueryClient venue) {
         return new AccountPast(
-                markets, history, venue.account(0), key.newestTold().timeNanos());
+                markets,
+                history,
+                key.ids(venue, markets),
+                venue.account(0),
+                key.newestTold().timeNanos());
     }
 
     private static JsonObject rights(Key key, QueryClient venue) {
@@ -121,39 +136,41 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
 
     private JsonObject orders(Key key, Query query, QueryClient venue) {
         Set<Integer> bookIds = markets.idsFor(query);
-        Optional<OrderName> name = OrderRequests.name(query);
+        Ids ids = key.ids(venue, markets);
+        Optional<OrderName> name = OrderRequests.name(query, ids);
         if (name.isPresent()) {
             Optional<OwnOrder> known = venue.order(0, name.get());
             return known.isEmpty()
                     ? past(key, venue).endedOrders(query)
                     : page(
+                            ids,
                             venue,
                             known.filter(order -> bookIds.contains(order.instrumentId())).stream()
                                     .toList(),
                             "");
         }
         int limit = query.limit(MOST_OPEN_ORDERS, MOST_OPEN_ORDERS);
-        long beforeRank = query.cursor(1).map(numbers -> numbers[0]).orElse(Long.MAX_VALUE);
+        long beforeRank = ids.cursorIn(query, 1).map(numbers -> numbers[0]).orElse(Long.MAX_VALUE);
         List<OwnOrder> older = openOrders(venue, bookIds, OrderFilter.of(query)).stream()
                 .filter(order -> rank(order) < beforeRank)
                 .sorted(Comparator.comparingLong(AccountEndpoints::rank).reversed())
                 .toList();
         return older.size() <= limit
-                ? page(venue, older, "")
-                : page(venue, older.subList(0, limit), Long.toString(rank(older.get(limit - 1))));
+                ? page(ids, venue, older, "")
+                : page(ids, venue, older.subList(0, limit), ids.cursor(LongStream.of(rank(older.get(limit - 1)))));
     }
 
     private static long rank(OwnOrder order) {
         return Quotes.rank(order.orderId());
     }
 
-    private JsonObject page(QueryClient venue, List<OwnOrder> orders, String cursor) {
+    private JsonObject page(Ids ids, QueryClient venue, List<OwnOrder> orders, String cursor) {
         long[] acceptedNanos = acceptanceTimes(venue, orders);
         return Documents.page(
                 IntStream.range(0, orders.size()).mapToObj(index -> {
                     Market market = markets.withId(orders.get(index).instrumentId());
                     return AccountDocuments.order(
-                            AccountDocuments.state(orders.get(index), market, acceptedNanos[index]), market);
+                            AccountDocuments.state(orders.get(index), market, acceptedNanos[index]), market, ids);
                 }),
                 cursor);
     }
@@ -161,7 +178,7 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
     /** Open orders are shown without the history too, and then lack these. */
     private long[] acceptanceTimes(QueryClient venue, List<OwnOrder> orders) {
         long[] nanos = orders.stream()
-                .mapToLong(order -> accepted.nanosOf(order.orderId()))
+                .mapToLong(order -> accepted.nanosOf(venue.connectedTimeline(), order.orderId()))
                 .toArray();
         if (LongStream.of(nanos).allMatch(time -> time != 0)) {
             return nanos;

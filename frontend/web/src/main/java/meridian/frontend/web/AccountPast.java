@@ -23,7 +23,7 @@ import meridian.history.read.Page;
  *
  * @param toldNanos the time of the newest record that this server has told the key of, which every answer reflects
  */
-record AccountPast(Markets markets, HistoryAccess history, AccountStatement account, long toldNanos) {
+record AccountPast(Markets markets, HistoryAccess history, Ids ids, AccountStatement account, long toldNanos) {
     private static final int USUAL_ROWS = 50;
     private static final int MOST_ROWS = 200;
     private static final int PLACE_NUMBERS = 2;
@@ -41,7 +41,7 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
         OrderFilter filter = OrderFilter.of(query);
         var endings = new AccountHistory.Endings(
                 !status.equals("Cancelled"), !status.equals("Filled"), filter.plain(), filter.stops());
-        Optional<OrderName> name = OrderRequests.name(query);
+        Optional<OrderName> name = OrderRequests.name(query, ids);
         if (name.isPresent()) {
             Set<Integer> bookIds = markets.idsFor(query);
             return Documents.page(
@@ -61,7 +61,7 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
     }
 
     JsonObject fills(Query query) {
-        Optional<OrderName> name = OrderRequests.name(query);
+        Optional<OrderName> name = OrderRequests.name(query, ids);
         Optional<OrderState> order = name.flatMap(this::find);
         if (name.isPresent() && order.isEmpty()) {
             return Documents.page(Stream.empty(), "");
@@ -73,7 +73,7 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
         List<AccountHistory.Fill> fills = read(
                 toldNanos, past -> past.fills(books, order.map(OrderState::id).orElse(null), page));
         return Documents.page(
-                fills.stream().map(fill -> AccountDocuments.execution(fill, markets.withId(fill.instrumentId()))),
+                fills.stream().map(fill -> AccountDocuments.execution(fill, markets.withId(fill.instrumentId()), ids)),
                 cursor(page.after(fills, AccountHistory.Fill::timeNanos), LongStream.empty()));
     }
 
@@ -82,7 +82,7 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
         int assetId =
                 query.has("currency") ? markets.asset(query.text("currency")).id() : 0;
         Page page = page(query);
-        long[] start = query.cursor(LEDGER_NUMBERS).orElse(new long[0]);
+        long[] start = ids.cursorIn(query, LEDGER_NUMBERS).orElse(new long[0]);
         long sequence = start.length == 0 ? account.sequence() : start[PLACE_NUMBERS];
         Map<Integer, Long> balances = new TreeMap<>();
         if (start.length == 0) {
@@ -96,7 +96,8 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
         List<AccountHistory.Entry> entries = read(0, past -> past.ledger(assetId, sequence, page));
         List<JsonObject> documents = new ArrayList<>();
         for (AccountHistory.Entry entry : entries) {
-            documents.add(AccountDocuments.ledgerEntry(entry, balances.getOrDefault(entry.assetId(), 0L), markets));
+            documents.add(
+                    AccountDocuments.ledgerEntry(entry, balances.getOrDefault(entry.assetId(), 0L), markets, ids));
             balances.merge(entry.assetId(), -entry.amount(), Long::sum);
         }
         LongStream held = balances.entrySet().stream()
@@ -126,18 +127,18 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
     }
 
     private JsonObject document(OrderState order) {
-        return AccountDocuments.order(order, markets.withId(order.terms().instrumentId()));
+        return AccountDocuments.order(order, markets.withId(order.terms().instrumentId()), ids);
     }
 
     private AccountHistory.Books books(Query query) {
         return new AccountHistory.Books(markets.idsFor(query));
     }
 
-    private static Page page(Query query) {
+    private Page page(Query query) {
         long fromNanos = MILLISECONDS.toNanos(query.millis("startTime", 0));
         long endNanos =
                 query.has("endTime") ? MILLISECONDS.toNanos(query.millis("endTime", 0) + 1) - 1 : Long.MAX_VALUE;
-        long[] place = query.cursor(PLACE_NUMBERS).orElse(new long[] {endNanos, 0});
+        long[] place = ids.cursorIn(query, PLACE_NUMBERS).orElse(new long[] {endNanos, 0});
         return new Page(
                 fromNanos,
                 place[0],
@@ -145,9 +146,8 @@ record AccountPast(Markets markets, HistoryAccess history, AccountStatement acco
                 query.limit(USUAL_ROWS, MOST_ROWS));
     }
 
-    private static String cursor(Optional<Page> next, LongStream more) {
-        return next.map(page ->
-                        Query.cursorOf(LongStream.concat(LongStream.of(page.throughNanos(), page.skipped()), more)))
+    private String cursor(Optional<Page> next, LongStream more) {
+        return next.map(page -> ids.cursor(LongStream.concat(LongStream.of(page.throughNanos(), page.skipped()), more)))
                 .orElse("");
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -42,7 +43,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     /** It is called on the stream's thread. */
     interface Listener {
         /** It will hear of all that happens from now on. */
-        void onFollowing();
+        void onFollowing(Ids ids);
 
         boolean wants(String topic);
 
@@ -63,6 +64,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     /** Null until the venue has listed them. */
     private OpenOrders orders;
 
+    private Ids ids;
     private boolean isAsking;
     private boolean walletHasChanged;
     private boolean hasEnded;
@@ -82,7 +84,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     void add(Listener listener) {
         listeners.add(listener);
         if (orders != null) {
-            listener.onFollowing();
+            listener.onFollowing(ids);
         }
     }
 
@@ -107,11 +109,20 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         throughSequence = sequence;
         unpublished.addAll(responses);
         if (orders == null && !isAsking) {
-            ask(venue -> new OpenOrders(venue.openOrders(0, 0), venue.account(0).sequence(), markets), listed -> {
-                orders = listed;
-                publish();
-                listeners.forEach(Listener::onFollowing);
-            });
+            ask(
+                    venue -> Map.entry(
+                            key.ids(venue, markets),
+                            new OpenOrders(
+                                    venue.openOrders(0, 0), venue.account(0).sequence(), markets)),
+                    start -> {
+                        ids = start.getKey();
+                        if (ids.timelines().present() != follower.connectedTimeline()) {
+                            throw Refusal.restarted();
+                        }
+                        orders = start.getValue();
+                        publish();
+                        listeners.forEach(listener -> listener.onFollowing(ids));
+                    });
         }
         publish();
     }
@@ -173,7 +184,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             }
             if (order != null && ordersAreWanted) {
                 changed.add(AccountDocuments.order(
-                        order, markets.withId(order.terms().instrumentId())));
+                        order, markets.withId(order.terms().instrumentId()), ids));
             }
             if (sent.response() instanceof Response.OrderFilled fill) {
                 Market market = markets.withId(fill.instrumentId());
@@ -182,7 +193,8 @@ final class AccountStream implements AccountFollower.Listener, Duty {
                                 sent.sessionId(),
                                 fill,
                                 order == null ? "" : order.terms().tag()),
-                        market));
+                        market,
+                        ids));
                 if (!market.isSpot() && positionsAreWanted) {
                     changedPositions.add(market.id());
                 }

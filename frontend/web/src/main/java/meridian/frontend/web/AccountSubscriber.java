@@ -67,7 +67,13 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
     }
 
     @Override
-    public void onFollowing() {
+    public void onFollowing(Ids ids) {
+        try {
+            key.lossForStreams.throwIfDue(ids);
+        } catch (Refusal lost) {
+            onEnded(lost);
+            return;
+        }
         context.runOnContext(turn -> {
             heldAnswers.forEach(answer -> send(answer.encode()));
             heldAnswers.clear();

@@ -62,11 +62,17 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
     private JsonObject trades(Query query) {
         Market market = market(query);
         int limit = query.limit(USUAL_ENTRIES, MOST_ENTRIES);
+        Ids ids = markets.ids();
+        var trades = history.ask(market, Long.MAX_VALUE, past -> past.lastTrades(limit));
+        markets.requireTimeline(ids.timelines().present());
         return list(
                 query,
-                history.ask(market, Long.MAX_VALUE, past -> past.lastTrades(limit)).stream()
+                trades.stream()
                         .map(trade -> JsonObject.of(
-                                        "execId", Long.toString(trade.executionId()), "symbol", market.symbol())
+                                        "execId",
+                                        ids.madeBy(trade.sequence(), trade.executionId()),
+                                        "symbol",
+                                        market.symbol())
                                 .put("price", market.price(trade.price()))
                                 .put("size", market.quantity(trade.quantity()))
                                 .put("side", Documents.takerSide(trade))

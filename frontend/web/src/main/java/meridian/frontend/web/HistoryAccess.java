@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import meridian.history.read.MarketHistory;
 import meridian.history.sql.Progress;
 import meridian.history.sql.Sql;
+import meridian.protocol.TimelineName;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,10 +89,15 @@ final class HistoryAccess {
             if (sql == null) {
                 sql = settings.history().connectToServe();
             }
-            Optional<Progress> sound = Progress.read(sql)
-                    .filter(progress -> progress.clusterId() == settings.clusterId()
-                            && progress.abandonedAfter().isEmpty()
-                            && progress.timeNanos() >= dueNanos);
+            Optional<Progress> found = Progress.read(sql);
+            if (found.isPresent()
+                    && !markets.areOf(TimelineName.of(found.get().timelines().currentId()))) {
+                throw outOfDate(); // That also ends the connection, since a restore replaces an embedded database's
+                // file.
+            }
+            Optional<Progress> sound = found.filter(progress -> progress.clusterId() == settings.clusterId()
+                    && progress.abandonedAfter().isEmpty()
+                    && progress.timeNanos() >= dueNanos);
             boolean goesBeyond =
                     sound.isPresent() && (afterNanos == 0 || sound.get().timeNanos() > afterNanos);
             Optional<T> answer = goesBeyond ? Optional.of(reading.read(sql)) : Optional.empty();

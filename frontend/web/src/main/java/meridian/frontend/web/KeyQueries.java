@@ -27,9 +27,13 @@ final class KeyQueries {
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private record Read<T>(Function<QueryClient, T> question, CompletableFuture<T> answer) {
-        void run(QueryClient venue) {
+        void run(QueryClient venue, Markets markets) {
             if (!answer.isDone()) {
-                answer.complete(question.apply(venue));
+                long timeline = markets.reference().timelines().present();
+                T result = question.apply(venue);
+                markets.requireTimeline(venue.connectedTimeline());
+                markets.requireTimeline(timeline);
+                answer.complete(result);
             }
         }
     }
@@ -38,6 +42,7 @@ final class KeyQueries {
     private final Markets markets;
     private final Executor threads;
     private final Map<Key, BlockingQueue<Read<?>>> waiting = new HashMap<>();
+    private final Map<Key, CompletableFuture<Ids>> askedForIds = new HashMap<>();
 
     KeyQueries(WebSettings.Login login, Markets markets, Executor threads) {
         this.login = login;
@@ -60,6 +65,22 @@ final class KeyQueries {
         return waiting.get(key).offer(read)
                 ? read.answer()
                 : CompletableFuture.failedFuture(Refusal.tooMany("a key may wait for " + MOST_WAITING + " answers"));
+    }
+
+    /** For any thread. It is complete at once, but for a key's first use in a later timeline. */
+    CompletableFuture<Ids> ids(Key key) {
+        return key.knownIds(markets).map(CompletableFuture::completedFuture).orElseGet(() -> askForIds(key));
+    }
+
+    /** All of a key's requests wait for one answer. */
+    private synchronized CompletableFuture<Ids> askForIds(Key key) {
+        askedForIds.values().removeIf(CompletableFuture::isDone);
+        return askedForIds.computeIfAbsent(key, first -> {
+            CompletableFuture<Ids> answer = ask(key, venue -> key.ids(venue, markets));
+            CompletableFuture.delayedExecutor(KeySession.DEADLINE_NANOS, TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(() -> answer.completeExceptionally(Refusal.notCarriedOut()));
+            return answer;
+        });
     }
 
     private void serve(Key key, BlockingQueue<Read<?>> reads) {
@@ -92,7 +113,9 @@ final class KeyQueries {
     private void run(Read<?> read, Key key, QueryClient venue) {
         try {
             Response.Header told = key.newestTold();
-            read.run(venue.atLeast(markets.venueNanos() - told.timeNanos() < RECENT_NANOS ? told.sequence() : 0));
+            read.run(
+                    venue.atLeast(markets.venueNanos() - told.timeNanos() < RECENT_NANOS ? told.sequence() : 0),
+                    markets);
         } catch (QueryException e) {
             Refusal refusal = venue.isRefused()
                     ? Refusal.revokedKey()

@@ -19,6 +19,7 @@ import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
@@ -31,7 +32,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class KeySession implements Duty {
     /** From a request's arrival. An order that is sequenced later is rejected, and nothing is sent later. */
-    private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1_500);
+    static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1_500);
 
     private static final long UNKNOWN_NANOS = SECONDS.toNanos(5);
     private static final long IDLE_NANOS = SECONDS.toNanos(60);
@@ -45,12 +46,14 @@ final class KeySession implements Duty {
 
     private static final class Call {
         final UnsafeBuffer request;
+        final long timeline;
         final long receivedNanos;
         final CompletableFuture<Response> outcome;
         long clientOrderId;
 
-        Call(UnsafeBuffer request, long receivedNanos, CompletableFuture<Response> outcome) {
+        Call(UnsafeBuffer request, long timeline, long receivedNanos, CompletableFuture<Response> outcome) {
             this.request = request;
+            this.timeline = timeline;
             this.receivedNanos = receivedNanos;
             this.outcome = outcome;
         }
@@ -72,7 +75,8 @@ final class KeySession implements Duty {
     private boolean inOwnEpoch;
 
     private long nextResponse;
-    private String timeline = "";
+    private String timelineName = "";
+    private long presentTimeline;
     private long mayLogInNanos;
     private long usedNanos;
 
@@ -81,18 +85,18 @@ final class KeySession implements Duty {
         this.network = network;
         this.clock = clock;
         this.onIdle = onIdle;
-        config = new SessionConfig(gateways, key.sessionId(), key.password()).onTimeline(name -> timeline = name);
+        config = new SessionConfig(gateways, key.sessionId(), key.password()).onTimeline(this::onTimeline);
         mayLogInNanos = usedNanos = clock.nanoTime();
         logins = new Allowance(NANOS_PER_LOGIN, usedNanos);
     }
 
-    /** The future gets the outcome, be it a rejection, or fails with a {@link Refusal}. */
-    void submit(UnsafeBuffer request, long receivedNanos, CompletableFuture<Response> outcome) {
+    /** It is sent only in that timeline. The future gets the outcome, be it a rejection, or fails with a {@link Refusal}. */
+    void submit(UnsafeBuffer request, long timeline, long receivedNanos, CompletableFuture<Response> outcome) {
         usedNanos = clock.nanoTime();
         if (unsent.size() + sent.size() >= MOST_WAITING) {
             outcome.completeExceptionally(Refusal.tooMany("a key may wait for " + MOST_WAITING + " outcomes"));
         } else {
-            unsent.add(new Call(request, receivedNanos, outcome));
+            unsent.add(new Call(request, timeline, receivedNanos, outcome));
         }
     }
 
@@ -112,7 +116,7 @@ final class KeySession implements Duty {
             close(); // It would only displace another server, or send what nobody waits for.
         } else if (hasWork && turn == null && nowNanos - mayLogInNanos >= 0 && logins.isLeft(nowNanos)) {
             logins.spend(NANOS_PER_LOGIN, nowNanos);
-            turn = new Turn(sent.isEmpty() ? config : config.resumingFrom(nextResponse, timeline));
+            turn = new Turn(sent.isEmpty() ? config : config.resumingFrom(nextResponse, timelineName));
         }
         return turn == null ? 0 : turn.session.doWork(nowNanos);
     }
@@ -133,7 +137,9 @@ final class KeySession implements Duty {
 
     private void send(Call call) {
         UnsafeBuffer request = call.request;
-        if (isLate(call) || !turn.session.hasRoomFor(request, 0, request.capacity())) {
+        if (isLate(call)
+                || call.timeline != presentTimeline
+                || !turn.session.hasRoomFor(request, 0, request.capacity())) {
             call.outcome.completeExceptionally(Refusal.notCarriedOut());
             return;
         }
@@ -142,6 +148,16 @@ final class KeySession implements Duty {
         }
         call.clientOrderId = turn.session.send(request, 0, request.capacity());
         sent.add(call);
+    }
+
+    /** A request that was sent again in a new timeline could name another order or book. */
+    private void onTimeline(String name) {
+        timelineName = name;
+        presentTimeline = TimelineName.parse(name);
+        if (!sent.isEmpty() || turn.hasBeenReady) {
+            failAll(sent, Refusal.unknownOutcome());
+            giveWay();
+        }
     }
 
     private void giveWay() {

@@ -21,11 +21,11 @@ final class KeySessions {
     }
 
     /** For any thread. The result is the outcome, be it a rejection, or fails with a {@link Refusal}. */
-    CompletableFuture<Response> send(Key key, UnsafeBuffer request, long receivedNanos) {
+    CompletableFuture<Response> send(Key key, UnsafeBuffer request, long timeline, long receivedNanos) {
         CompletableFuture<Response> outcome = new CompletableFuture<>();
         thread.execute(() -> {
             KeySession session = sessions.computeIfAbsent(key, this::open);
-            session.submit(request, receivedNanos, outcome);
+            session.submit(request, timeline, receivedNanos, outcome);
             thread.attend(session);
         });
         return outcome;

@@ -39,8 +39,8 @@ final class LiveBook {
         }
         if (templateId == BookTradeDecoder.TEMPLATE_ID) {
             lastPrice = trade.wrapAndApplyHeader(message, offset, header).price();
-            newest.trade =
-                    new MarketHistory.Trade(timeNanos, trade.executionId(), lastPrice, trade.quantity(), trade.side());
+            newest.trade = new MarketHistory.Trade(
+                    trade.sequence(), timeNanos, trade.executionId(), lastPrice, trade.quantity(), trade.side());
             newest.next = new TradeLink();
             newest = newest.next;
         }

@@ -26,6 +26,7 @@ final class LiveBooks implements Runnable, MarketDataListener {
     private final Map<Integer, LiveBook> books = new ConcurrentHashMap<>();
     private boolean isServed;
     private volatile long servedNanos = System.nanoTime() - OUTAGE_NANOS;
+    private volatile long timeline;
     private String failure;
     private long nextReviewNanos = System.nanoTime();
 
@@ -40,6 +41,7 @@ final class LiveBooks implements Runnable, MarketDataListener {
                 MarketDataClient feed = new MarketDataClient(
                         network, Clock.SYSTEM, login.feeds(), login.sessionId(), login.password(), this)) {
             while (failure == null && !Thread.currentThread().isInterrupted()) {
+                timeline = feed.connectedTimeline();
                 if (isServed) {
                     servedNanos = System.nanoTime();
                 }
@@ -56,7 +58,12 @@ final class LiveBooks implements Runnable, MarketDataListener {
     /** Null unless it is whole and up to date. */
     LiveBook find(int instrumentId) {
         LiveBook book = books.get(instrumentId);
-        return book != null && book.isComplete() && System.nanoTime() - servedNanos < OUTAGE_NANOS ? book : null;
+        return book != null
+                        && book.isComplete()
+                        && markets.areOf(timeline)
+                        && System.nanoTime() - servedNanos < OUTAGE_NANOS
+                ? book
+                : null;
     }
 
     LiveBook of(Market market) {

@@ -1,5 +1,6 @@
 package meridian.frontend.web;
 
+import io.vertx.core.json.JsonObject;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.InstrumentStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ final class Markets implements Runnable {
     private volatile Map<String, Market> bySymbol = Map.of();
     private volatile Map<Integer, Market> byId = Map.of();
     private volatile ReferenceData listings;
+    private volatile JsonObject timelineSummary = new JsonObject();
     private volatile long refreshedNanos = System.nanoTime() - STALE_NANOS;
     private volatile long venueMinusLocalNanos;
 
@@ -121,6 +124,28 @@ final class Markets implements Runnable {
         return Optional.ofNullable(listings).orElseThrow(Markets::notListedYet);
     }
 
+    /** They do not know in which timeline an order was placed, unless there has been only one. */
+    Ids ids() {
+        return new Ids(reference().timelines());
+    }
+
+    JsonObject timelineSummary() {
+        return timelineSummary;
+    }
+
+    /** Whether the listings are of that timeline. A venue does not say so before cluster version 4. */
+    boolean areOf(long timeline) {
+        long present = reference().timelines().present();
+        return present == timeline || present == TimelineName.NONE;
+    }
+
+    /** Numbers mean other things in another timeline, so no answer may mix two. */
+    void requireTimeline(long timeline) {
+        if (!areOf(timeline)) {
+            throw Refusal.restarted();
+        }
+    }
+
     private static Refusal notListedYet() {
         return Refusal.unavailable("this server has yet to learn what is listed");
     }
@@ -158,8 +183,9 @@ final class Markets implements Runnable {
                     (one, other) -> other.listing().status() == InstrumentStatus.Delisted ? one : other);
         }
         byId = numbered;
-        listings = reference;
+        timelineSummary = LossNotice.summary(reference.timelines());
         bySymbol = named;
+        listings = reference; // Last, so that whoever sees a new timeline also finds its books.
         venueMinusLocalNanos = reference.timeNanos() - System.nanoTime();
         refreshedNanos = System.nanoTime();
     }

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.OrderName;
@@ -36,7 +35,6 @@ final class OrderRequests {
 
     private static final int TAG_CHARS = 36;
     private static final Pattern LINK_ID = Pattern.compile("[!-}][!-~]{0,35}");
-    private static final Pattern ORDER_ID = Pattern.compile("([1-9][0-9]{0,5})-([1-9][0-9]{0,17})");
 
     private static final Set<String> CREATE_FIELDS =
             fields("side orderType qty price timeInForce orderLinkId reduceOnly marketUnit smpType"
@@ -175,13 +173,9 @@ final class OrderRequests {
     }
 
     /** Empty if the request names no order. */
-    static Optional<OrderName> name(Query request) {
+    static Optional<OrderName> name(Query request, Ids ids) {
         if (request.has("orderId")) {
-            Matcher parts = ORDER_ID.matcher(request.text("orderId"));
-            if (!parts.matches()) {
-                throw Rejections.noSuchOrder();
-            }
-            return Optional.of(OrderName.of(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2))));
+            return Optional.of(ids.orderNamed(request.text("orderId")));
         }
         return Stream.of("orderLinkId", "clientOrderId")
                 .filter(request::has)

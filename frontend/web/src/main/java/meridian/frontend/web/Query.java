@@ -4,13 +4,9 @@ import io.vertx.core.MultiMap;
 import io.vertx.core.json.JsonObject;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import meridian.client.Decimals;
 
 /** A request's parameters. Each accessor refuses a wrong one by saying what would be right. */
@@ -34,10 +30,6 @@ record Query(MultiMap parameters) {
             }
         });
         return new Query(parameters);
-    }
-
-    static String cursorOf(LongStream numbers) {
-        return numbers.mapToObj(Long::toString).collect(Collectors.joining("_"));
     }
 
     void allowOnly(Set<String> names) {
@@ -97,24 +89,6 @@ record Query(MultiMap parameters) {
             throw Refusal.badParameter(name + ": " + e.getMessage());
         }
         throw Refusal.badParameter(name + " must be a positive decimal, with a point and without separators");
-    }
-
-    Optional<long[]> cursor(int leastNumbers) {
-        if (!has("cursor")) {
-            return Optional.empty();
-        }
-        Refusal foreign = Refusal.badParameter("cursor must be the nextPageCursor of an answer to this request");
-        try {
-            long[] numbers = Stream.of(text("cursor").split("_", -1))
-                    .mapToLong(Long::parseLong)
-                    .toArray();
-            if (numbers.length < leastNumbers) {
-                throw foreign;
-            }
-            return Optional.of(numbers);
-        } catch (NumberFormatException e) {
-            throw foreign;
-        }
     }
 
     long number(String name, long otherwise, long least, long most) {

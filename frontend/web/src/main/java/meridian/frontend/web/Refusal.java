@@ -62,6 +62,15 @@ final class Refusal extends RuntimeException {
         return new Refusal(200, retCode, reason);
     }
 
+    /** ccxt gives this code as a plain {@code ExchangeError}, which no program takes for one that passes. */
+    static Refusal historyLost(String reason) {
+        return new Refusal(200, 10_016, reason);
+    }
+
+    static Refusal restarted() {
+        return unavailable("the venue has just restarted");
+    }
+
     static Refusal notCarriedOut() {
         return unavailable("the venue could not take this request in time, and has not carried it out; send it again");
     }

@@ -14,8 +14,14 @@ final class Rejections {
         return Refusal.rejected(110_001, "the account has no such open order on this book");
     }
 
+    static Refusal lostOrder() {
+        return Refusal.rejected(
+                110_001,
+                "this orderId is not of the venue's history; if the venue gave it to you, history was lost and the order with it");
+    }
+
     /** Those that come before the venue looks at the tag say nothing about an earlier copy, so none of them reads as a wrong order. */
-    static Refusal of(Response.Rejected rejection, RejectionText notation) {
+    static Refusal of(Response.Rejected rejection, RejectionText notation, Ids ids) {
         String text = notation.of(rejection);
         return switch (rejection.reason()) {
             case DeadlinePassed, Overloaded, LoginEnded, CancelUnfinished, RejectedByOperator ->
@@ -25,8 +31,8 @@ final class Rejections {
             case NotPermitted -> Refusal.rejected(10_005, "this key may only read");
             case AccountBlocked -> Refusal.rejected(10_008, text);
             case UnknownOrder -> noSuchOrder();
-            case DuplicateTag -> duplicate(rejection);
-            case Replayed -> rejection.actual() != 0 ? duplicate(rejection) : replayed();
+            case DuplicateTag -> duplicate(rejection, ids);
+            case Replayed -> rejection.actual() != 0 ? duplicate(rejection, ids) : replayed();
             case InsufficientFunds -> Refusal.rejected(170_131, text);
             case InsufficientMargin -> Refusal.rejected(110_007, text);
             case InvalidPrice, OutsidePriceBand, InvalidTriggerPrice -> Refusal.rejected(110_003, text);
@@ -44,8 +50,8 @@ final class Rejections {
                 "this very request has had its answer, or later ones overtook it long ago; sign a new one");
     }
 
-    private static Refusal duplicate(Response.Rejected rejection) {
-        String orderId = AccountDocuments.orderId((int) rejection.allowed(), rejection.actual());
+    private static Refusal duplicate(Response.Rejected rejection, Ids ids) {
+        String orderId = ids.order((int) rejection.allowed(), rejection.actual());
         return Refusal.rejected(
                         DUPLICATE, "this orderLinkId, or this very request, has already made the order " + orderId)
                 .with(JsonObject.of("orderId", orderId));

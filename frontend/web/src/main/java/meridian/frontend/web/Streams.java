@@ -69,10 +69,10 @@ final class Streams {
             if (venue.markets().hasRelisted(topic.market)) {
                 throw Refusal.unavailable("the symbol has been listed again");
             }
+            String news = topic.news();
             if (!venue.books().of(topic.market).equals(topic.book)) {
                 throw Refusal.unavailable("market data has had a gap");
             }
-            String news = topic.news();
             if (news != null) {
                 ByteBuf message = Conversation.encode(news);
                 for (Subscriber subscriber : topic.subscribers) {

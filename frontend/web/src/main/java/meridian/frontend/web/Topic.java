@@ -38,7 +38,7 @@ abstract class Topic {
         Market market = venue.markets().find(category, parts.group(3));
         LiveBook book = venue.books().of(market);
         return switch (parts.group(1)) {
-            case "publicTrade" -> new Trades(name, market, book);
+            case "publicTrade" -> new Trades(name, market, book, venue.markets());
             case "tickers" -> new Ticker(name, market, book, venue);
             default -> new Depth(name, market, book, Integer.parseInt(parts.group(2)));
         };
@@ -57,9 +57,13 @@ abstract class Topic {
 
     private static final class Trades extends Topic {
         private final Supplier<List<MarketHistory.Trade>> unsent;
+        private final Markets markets;
+        private final Ids ids;
 
-        Trades(String name, Market market, LiveBook book) {
+        Trades(String name, Market market, LiveBook book, Markets markets) {
             super(name, market, book);
+            this.markets = markets;
+            ids = markets.ids();
             unsent = book.followTrades();
         }
 
@@ -71,6 +75,7 @@ abstract class Topic {
         @Override
         String news() {
             List<MarketHistory.Trade> trades = unsent.get();
+            markets.requireTimeline(ids.timelines().present());
             return trades.isEmpty()
                     ? null
                     : message(
@@ -82,7 +87,7 @@ abstract class Topic {
         private JsonObject entry(MarketHistory.Trade trade) {
             return JsonObject.of(
                             "i",
-                            Long.toString(trade.executionId()),
+                            ids.madeBy(trade.sequence(), trade.executionId()),
                             "T",
                             Documents.millis(trade.timeNanos()),
                             "s",

@@ -22,6 +22,9 @@ final class TradeConversation extends Conversation {
     /** Null until it has signed. */
     private Key key;
 
+    /** Requests that wait for it keep their order. */
+    private Future<Ids> ids = Future.succeededFuture();
+
     TradeConversation(ServerWebSocket socket, Caller caller, PrivateApi api) {
         super(socket, caller, MOST_UNSENT_BYTES);
         this.api = api;
@@ -64,6 +67,15 @@ final class TradeConversation extends Conversation {
     @Override
     void onClosed() {}
 
+    private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
+        if (ids.isComplete()) {
+            ids = Future.fromCompletionStage(api.queries().ids(key), context);
+        }
+        return ids.toCompletionStage()
+                .toCompletableFuture()
+                .thenCompose(known -> api.trading().carryOut(operation, instruction));
+    }
+
     private CompletableFuture<JsonObject> carryOut(String operation, JsonObject request) {
         long receivedNanos = System.nanoTime();
         switch (operation) {
@@ -80,10 +92,9 @@ final class TradeConversation extends Conversation {
                     throw Refusal.badParameter("a request has a header, and args with one object");
                 }
                 Keyring.requireFresh(Query.of(header));
-                return api.trading()
-                        .carryOut(
-                                operation.substring(ORDER.length()),
-                                new Trading.Instruction(key, Query.of(fields), Optional.empty(), receivedNanos));
+                return inTurn(
+                        operation.substring(ORDER.length()),
+                        new Trading.Instruction(key, Query.of(fields), Optional.empty(), receivedNanos));
             }
             default -> throw Refusal.badParameter("op must be auth, order.create, order.amend, order.cancel or ping");
         }

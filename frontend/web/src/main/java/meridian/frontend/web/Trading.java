@@ -43,22 +43,32 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
     }
 
+    private record Listing(Ids ids, List<OwnOrder> orders) {}
+
     CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction) {
-        Query fields = instruction.fields();
         if (operation.equals("cancel-all")) {
             return cancelAll(instruction);
         }
+        return queries.ids(instruction.key()).thenCompose(ids -> carryOut(operation, instruction, ids));
+    }
+
+    private CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction, Ids ids) {
+        if (!operation.equals("cancel")) {
+            instruction.key().lossForRequests.throwIfDue(ids);
+        }
+        Query fields = instruction.fields();
         Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
         if (operation.equals("create")) {
             String tag = OrderRequests.tag(fields, instruction.signature());
-            return send(instruction, OrderRequests.create(fields, market, tag, () -> lastPrice(market)), market, tag);
+            return send(
+                    instruction, OrderRequests.create(fields, market, tag, () -> lastPrice(market)), ids, market, tag);
         }
         OrderName order =
-                OrderRequests.name(fields).orElseThrow(() -> Refusal.badParameter("give orderId or orderLinkId"));
+                OrderRequests.name(fields, ids).orElseThrow(() -> Refusal.badParameter("give orderId or orderLinkId"));
         UnsafeBuffer request = operation.equals("amend")
                 ? OrderRequests.amend(fields, market, order)
                 : OrderRequests.cancel(fields, market, order);
-        return send(instruction, request, market, order.tag());
+        return send(instruction, request, ids, market, order.tag());
     }
 
     private long lastPrice(Market market) {
@@ -66,27 +76,28 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         return lastPrice != 0 ? lastPrice : market.listing().referencePrice();
     }
 
-    private CompletableFuture<Response> send(Instruction instruction, UnsafeBuffer request) {
-        return sessions.send(instruction.key(), request, instruction.receivedNanos());
+    private CompletableFuture<Response> send(Instruction instruction, UnsafeBuffer request, long timeline) {
+        return sessions.send(instruction.key(), request, timeline, instruction.receivedNanos());
     }
 
     private CompletableFuture<JsonObject> send(
-            Instruction instruction, UnsafeBuffer request, Market market, String tag) {
+            Instruction instruction, UnsafeBuffer request, Ids ids, Market market, String tag) {
         int sessionId = instruction.key().sessionId();
-        return send(instruction, instruction.once(request)).thenApply(outcome -> {
+        long timeline = ids.timelines().present();
+        return send(instruction, instruction.once(request), timeline).thenApply(outcome -> {
             if (outcome instanceof Response.OrderAccepted order) {
-                accepted.add(order.header());
-                return AccountDocuments.names(sessionId, order.orderRef(), tag);
+                accepted.add(timeline, order.header());
+                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
             } else if (outcome instanceof Response.OrderReplaced order) {
-                return AccountDocuments.names(sessionId, order.orderRef(), tag);
+                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
             } else if (outcome instanceof Response.StopReplaced order) {
-                return AccountDocuments.names(sessionId, order.orderRef(), tag);
+                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
             } else if (outcome instanceof Response.OrderCancelled order) {
-                return AccountDocuments.names(sessionId, order.orderRef(), tag);
+                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
             } else if (outcome instanceof Response.DoneForOrder order) {
-                return AccountDocuments.names(order.sessionId(), order.orderRef(), tag);
+                return AccountDocuments.names(ids, order.sessionId(), order.orderRef(), tag);
             } else if (outcome instanceof Response.Rejected rejection) {
-                throw Rejections.of(rejection, notation(instruction.fields(), market, rejection));
+                throw Rejections.of(rejection, notation(instruction.fields(), market, rejection), ids);
             }
             throw Refusal.unknownOutcome();
         });
@@ -104,40 +115,48 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     /** Orders are cancelled one by one, so that the answer names none that was filled instead. A mass cancel then takes any others. */
     private CompletableFuture<JsonObject> cancelAll(Instruction instruction) {
         instruction.fields().allowOnly(OrderRequests.CANCEL_ALL_FIELDS);
+        Listing none = new Listing(markets.ids(), List.of());
         Set<Integer> bookIds = markets.idsFor(instruction.fields());
         OrderFilter filter = OrderFilter.of(instruction.fields());
-        Function<QueryClient, List<OwnOrder>> listing = venue -> AccountEndpoints.openOrders(venue, bookIds, filter);
-        CompletableFuture<Void> claim = claim(instruction);
+        Function<QueryClient, Listing> listing = venue ->
+                new Listing(instruction.key().ids(venue, markets), AccountEndpoints.openOrders(venue, bookIds, filter));
+        CompletableFuture<Void> claim = claim(instruction, none.ids());
         if (!filter.equals(OrderFilter.ALL)) {
             // The list then reflects the claim's record, which is later than any order that has been acknowledged.
             return claim.thenCompose(claimed -> queries.ask(instruction.key(), listing))
-                    .thenCompose(orders -> cancel(instruction, orders, Set.of()));
+                    .thenCompose(found -> cancel(instruction, found.ids(), found.orders(), Set.of()));
         }
-        CompletableFuture<List<OwnOrder>> listed = queries.ask(instruction.key(), listing)
-                .completeOnTimeout(List.of(), LISTING_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(unanswered -> List.of());
+        CompletableFuture<Listing> listed = queries.ask(instruction.key(), listing)
+                .completeOnTimeout(none, LISTING_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(unanswered -> none);
         return claim.thenCompose(claimed -> listed)
-                .thenCompose(orders ->
-                        cancel(instruction, orders.stream().limit(MOST_LISTED).toList(), bookIds));
+                .thenCompose(found -> cancel(
+                        instruction,
+                        found.ids(),
+                        found.orders().stream().limit(MOST_LISTED).toList(),
+                        bookIds));
     }
 
     /** Uses up the signature of an instruction that takes many requests. The venue does that even for a key that may only cancel just now. */
-    private CompletableFuture<Void> claim(Instruction instruction) {
-        return send(instruction, OrderRequests.once(instruction.signed().orElseThrow(), new byte[0]))
+    private CompletableFuture<Void> claim(Instruction instruction, Ids ids) {
+        return send(
+                        instruction,
+                        OrderRequests.once(instruction.signed().orElseThrow(), new byte[0]),
+                        ids.timelines().present())
                 .thenAccept(outcome -> {
                     if (outcome instanceof Response.Rejected rejection && !ONLY_CANCELS.contains(rejection.reason())) {
-                        throw Rejections.of(rejection, RejectionText.IN_UNITS);
+                        throw Rejections.of(rejection, RejectionText.IN_UNITS, ids);
                     }
                 });
     }
 
     private CompletableFuture<JsonObject> cancel(
-            Instruction instruction, List<OwnOrder> orders, Set<Integer> wholeBooks) {
+            Instruction instruction, Ids ids, List<OwnOrder> orders, Set<Integer> wholeBooks) {
         List<CompletableFuture<Boolean>> cancels = Stream.concat(
                         orders.stream().map(order -> OrderRequests.cancel(order.instrumentId(), order.name())),
                         wholeBooks.stream().map(OrderRequests::cancelAll))
-                .map(request ->
-                        send(instruction, request).thenApply(outcome -> hasCancelled(outcome, instruction.fields())))
+                .map(request -> send(instruction, request, ids.timelines().present())
+                        .thenApply(outcome -> hasCancelled(outcome, instruction.fields(), ids)))
                 .toList();
         return CompletableFuture.allOf(cancels.toArray(CompletableFuture<?>[]::new))
                 .handle((all, failure) -> {
@@ -147,7 +166,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                     List<JsonObject> names = IntStream.range(0, orders.size())
                             .filter(index -> cancels.get(index).join())
                             .mapToObj(orders::get)
-                            .map(order -> AccountDocuments.names(order.sessionId(), order.orderRef(), order.tag()))
+                            .map(order -> AccountDocuments.names(ids, order.sessionId(), order.orderRef(), order.tag()))
                             .toList();
                     return JsonObject.of("list", names, "success", "1");
                 });
@@ -166,7 +185,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     }
 
     /** A cancel is over the rate limit, or blocked, only if it finds nothing to cancel. */
-    private static boolean hasCancelled(Response outcome, Query request) {
+    private static boolean hasCancelled(Response outcome, Query request, Ids ids) {
         if (!(outcome instanceof Response.Rejected rejection)) {
             return true;
         }
@@ -176,7 +195,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
             default -> false;
         };
         if (!isHarmless) {
-            throw Rejections.of(rejection, RejectionText.IN_UNITS);
+            throw Rejections.of(rejection, RejectionText.IN_UNITS, ids);
         }
         return false;
     }

@@ -172,7 +172,7 @@ final class WebServer extends VerticleBase {
                 .onComplete(result -> succeed(request, caller, result), failure -> refuse(request, failure));
     }
 
-    private static void succeed(HttpServerRequest request, Caller caller, JsonObject result) {
+    private void succeed(HttpServerRequest request, Caller caller, JsonObject result) {
         answer(request, 0, "OK", result);
         caller.onAnswered(request.response().bytesWritten());
     }
@@ -196,7 +196,7 @@ final class WebServer extends VerticleBase {
     }
 
     /** A status that blames the client also ends the connection, so that no unread body or flood follows. */
-    private static void refuse(HttpServerRequest request, Throwable failure) {
+    private void refuse(HttpServerRequest request, Throwable failure) {
         Refusal refusal = Refusal.of(failure);
         boolean closes = refusal.httpStatus / 100 == 4;
         request.response().setStatusCode(refusal.httpStatus);
@@ -213,7 +213,7 @@ final class WebServer extends VerticleBase {
         }
     }
 
-    private static Future<Void> answer(HttpServerRequest request, int retCode, String retMsg, JsonObject result) {
+    private Future<Void> answer(HttpServerRequest request, int retCode, String retMsg, JsonObject result) {
         return request.response()
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
@@ -224,6 +224,8 @@ final class WebServer extends VerticleBase {
                                 retMsg,
                                 "result",
                                 result,
+                                "retExtInfo",
+                                endpoints.markets().timelineSummary(),
                                 "time",
                                 System.currentTimeMillis())
                         .toBuffer());

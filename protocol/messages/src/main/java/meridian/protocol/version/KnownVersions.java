@@ -40,6 +40,7 @@ import meridian.protocol.sbe.QuoteAcceptedEncoder;
 import meridian.protocol.sbe.RejectedEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.RequestsEndReportEncoder;
 import meridian.protocol.sbe.ResponseOfEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
@@ -49,6 +50,7 @@ import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.sbe.StopReplacedEncoder;
 import meridian.protocol.sbe.SubAccountReportEncoder;
+import meridian.protocol.sbe.TimelineReportEncoder;
 import meridian.protocol.sbe.TimelineStartedEncoder;
 
 /** The one place that says what each cluster version adds. docs/versions.md shows how to add one. */
@@ -91,6 +93,11 @@ public final class KnownVersions {
             .withMessage(OnceEncoder.TEMPLATE_ID)
             .withState("nonce")
             .withState("nonceHorizon")
+            // Names that outlast a loss of history.
+            .withState("requestEnd")
+            .withState("newestRequestEnd")
+            .withMessage(TimelineReportEncoder.TEMPLATE_ID)
+            .withMessage(RequestsEndReportEncoder.TEMPLATE_ID)
             // Following an account.
             .withMessage(ResponseOfEncoder.TEMPLATE_ID)
             .withMessage(FollowedThroughEncoder.TEMPLATE_ID)

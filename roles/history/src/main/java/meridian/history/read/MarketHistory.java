@@ -14,7 +14,7 @@ import meridian.protocol.sbe.Side;
 
 /** One book's public past. It reads only {@code trades}, {@code candles} and {@code fundings}, which name no account. */
 public record MarketHistory(Sql sql, int instrumentId) {
-    public record Trade(long timeNanos, long executionId, long price, long quantity, Side makerSide) {}
+    public record Trade(long sequence, long timeNanos, long executionId, long price, long quantity, Side makerSide) {}
 
     /** @param change of the funding index, in millionths of a price unit */
     public record Funding(long timeNanos, long indexPrice, long change) {
@@ -31,9 +31,14 @@ public record MarketHistory(Sql sql, int instrumentId) {
     /** Newest first. */
     public List<Trade> lastTrades(int limit) throws SQLException {
         return sql.list(
-                "select time_nanos, execution_id, price, quantity, maker_side from trades where instrument_id = ? order by execution_id desc limit ?",
+                "select time_nanos, execution_id, price, quantity, maker_side, sequence from trades where instrument_id = ? order by execution_id desc limit ?",
                 row -> new Trade(
-                        row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4), Side.valueOf(row.getString(5))),
+                        row.getLong(6),
+                        row.getLong(1),
+                        row.getLong(2),
+                        row.getLong(3),
+                        row.getLong(4),
+                        Side.valueOf(row.getString(5))),
                 instrumentId,
                 limit);
     }
