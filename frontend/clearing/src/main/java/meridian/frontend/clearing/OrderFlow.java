@@ -44,6 +44,9 @@ final class OrderFlow implements SessionListener {
     /** Null until the Logon has been accepted, since its login ends any other. */
     private Session session;
 
+    /** What follows this MsgSeqNum is left for the next Logon to ask for. */
+    private long lastTaken = Long.MAX_VALUE;
+
     private long released;
     private long answered;
     private int underway;
@@ -70,9 +73,14 @@ final class OrderFlow implements SessionListener {
 
     /** Lets those go that have no gap before them. */
     void release() {
-        for (; !held.isEmpty() && held.firstKey() <= inbound.received(); released++) {
+        for (; !held.isEmpty() && held.firstKey() <= received(); released++) {
             unsent.add(held.pollFirstEntry().getValue());
         }
+    }
+
+    /** No more requests will be added, so no later number may count as received, and none that is held behind a gap may go. */
+    void takeNoMore() {
+        lastTaken = received();
     }
 
     long released() {
@@ -96,7 +104,7 @@ final class OrderFlow implements SessionListener {
     long actedOn() {
         TraderRequest oldest = unanswered.isEmpty() ? unsent.peek() : unanswered.peek();
         long firstKept = oldest != null ? oldest.msgSeqNum : held.isEmpty() ? Long.MAX_VALUE : held.firstKey();
-        return connection.isServed() ? Math.min(firstKept - 1, inbound.received()) : 0;
+        return connection.isServed() ? Math.min(firstKept - 1, received()) : 0;
     }
 
     /** @param logon the number that answered this connection's Logon */
@@ -177,6 +185,10 @@ final class OrderFlow implements SessionListener {
     public void onFailed(String reason) {
         failure = reason;
         connection.serveSoon();
+    }
+
+    private long received() {
+        return Math.min(lastTaken, inbound.received());
     }
 
     private void setUnderway(int requests) {

@@ -82,6 +82,7 @@ final class TradingSession extends SequencedSession {
     void sendLast(SessionMessage logout) {
         send(logout);
         isEnding = true;
+        orders.takeNoMore();
     }
 
     @Override

@@ -202,6 +202,26 @@ class FixOrdersTest {
     }
 
     @Test
+    void ordersThatComeWhileTheVenueLogsOutAreAskedForAgain() throws Exception {
+        int id = newTrader();
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), id, "34=1")) {
+            alice.send("35=D|34=3|11=b" + BUY);
+            alice.send("35=0|34=1");
+            alice.send("35=D|34=2|43=Y|122=" + time(0) + "|11=a" + BUY);
+            alice.send("35=D|34=4|11=c" + BUY);
+            alice.expect("35=2|7=2|16=2");
+            assertThat(alice.next().get(58)).startsWith("MsgSeqNum too low");
+        }
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(1), id, "34=5")) {
+            alice.expect("35=2|7=2|16=4");
+            for (int number = 2; number <= 4; number++) {
+                alice.send("35=D|34=" + number + "|43=Y|122=" + time(0) + "|11=" + (char) ('a' + number - 2) + BUY);
+            }
+            alice.expect("11=a|198=1", "11=b|198=2", "11=c|198=3");
+        }
+    }
+
+    @Test
     void ordersBeyondAGapWaitForItAndStaleOnesAreRejected() throws Exception {
         try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
             alice.send("35=F|34=5|11=c|41=b|55=ETH-USD|54=1");
