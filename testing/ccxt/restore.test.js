@@ -104,4 +104,11 @@ assert.notEqual((await trader.publicGetV5MarketTime()).retExtInfo.timeline, time
 await assert.rejects(patiently(() => bid(trader, 'later-resting')), new RegExp(`110072.*"orderId":"${later.resting.id}"`));
 assert.equal((await patiently(() => newcomer.cancelOrder(kept.resting.id, SYMBOL))).id, kept.resting.id);
 assert.equal((await patiently(() => trader.privatePostV5OrderCancel({ ...BOOK, orderLinkId: 'later-resting' }))).result.orderId, later.resting.id);
+
+// A key's first request in a timeline needs a query, which must not depend on a risk replica.
+const unused = await connect(await createKey(11, 'trade'));
+await meridian('kill risk-1');
+const { orderId } = (await patiently(() => unused.privatePostV5OrderCreate({ ...BOOK, side: 'Buy', orderType: 'Limit', qty: '0.001', price: '58000' }))).result;
+await patiently(() => unused.privatePostV5OrderCancel({ ...BOOK, orderId }));
+await meridian('up');
 process.exit(0);

@@ -1,6 +1,8 @@
 package meridian.frontend.web;
 
+import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -22,6 +24,7 @@ final class KeyQueries {
     private static final int MOST_WAITING = 64;
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long UPKEEP_MILLIS = 100;
+    private static final long FALLBACK_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     /** No answer is older than this anyway. So a record that a restored venue has lost is not waited for. */
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -43,6 +46,7 @@ final class KeyQueries {
     private final Executor threads;
     private final Map<Key, BlockingQueue<Read<?>>> waiting = new HashMap<>();
     private final Map<Key, CompletableFuture<Ids>> askedForIds = new HashMap<>();
+    private volatile long unansweredNanos = System.nanoTime() - FALLBACK_NANOS;
 
     KeyQueries(WebSettings.Login login, Markets markets, Executor threads) {
         this.login = login;
@@ -83,11 +87,14 @@ final class KeyQueries {
         });
     }
 
+    private List<InetSocketAddress> ports() {
+        return System.nanoTime() - unansweredNanos < FALLBACK_NANOS ? login.queriesAndFeeds() : login.queries();
+    }
+
     private void serve(Key key, BlockingQueue<Read<?>> reads) {
         Refusal ending = Refusal.unavailable("the venue does not answer just now");
         try (ClientNetwork network = login.networks().get();
-                QueryClient venue =
-                        new QueryClient(network, Clock.SYSTEM, login.queries(), key.sessionId(), key.password())) {
+                QueryClient venue = new QueryClient(network, Clock.SYSTEM, ports(), key.sessionId(), key.password())) {
             for (long usedNanos = System.nanoTime();
                     System.nanoTime() - usedNanos < IDLE_NANOS || !retire(key, reads); ) {
                 Read<?> read = reads.poll(UPKEEP_MILLIS, TimeUnit.MILLISECONDS);
@@ -117,6 +124,9 @@ final class KeyQueries {
                     venue.atLeast(markets.venueNanos() - told.timeNanos() < RECENT_NANOS ? told.sequence() : 0),
                     markets);
         } catch (QueryException e) {
+            if (!venue.isRefused()) {
+                unansweredNanos = System.nanoTime();
+            }
             Refusal refusal = venue.isRefused()
                     ? Refusal.revokedKey()
                     : Refusal.unavailable("the venue does not answer just now");

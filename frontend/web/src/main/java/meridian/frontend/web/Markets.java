@@ -42,8 +42,8 @@ final class Markets implements Runnable {
     @Override
     public void run() {
         try (ClientNetwork network = login.networks().get();
-                QueryClient venue =
-                        new QueryClient(network, Clock.SYSTEM, login.queries(), login.sessionId(), login.password())) {
+                QueryClient venue = new QueryClient(
+                        network, Clock.SYSTEM, login.queriesAndFeeds(), login.sessionId(), login.password())) {
             for (long dueNanos = System.nanoTime();
                     !Thread.currentThread().isInterrupted();
                     network.poll(venue.idleNanos())) {

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.client.keys.MasterKey;
 import meridian.history.sql.Database;
 import meridian.platform.Keys;
@@ -32,6 +33,11 @@ public record WebSettings(
             List<InetSocketAddress> queries,
             int sessionId,
             String password) {
+        /** The ports for market data answer queries too, even while no risk replica runs, but far fewer. */
+        List<InetSocketAddress> queriesAndFeeds() {
+            return Stream.concat(queries.stream(), feeds.stream()).toList();
+        }
+
         @Override
         public String toString() {
             return "session " + sessionId;
