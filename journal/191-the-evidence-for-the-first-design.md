@@ -103,7 +103,7 @@ Workloads have changed only as the rewritten rules required: in their listings, 
 | `TwinReplicaTest` does not ask that a gateway's later start listens at every instant | Weaker than its first draft: it would miss a port that closes for a while for another reason | The later start ever stands down, or does not become ready; or the earlier one listens or announces itself |
 | `RejoinGuardTest`, over every combination of disks, includes Raft's comparison of logs | Yes. A vote needs both, and the guard rightly lets go of a member that has caught up | A log without the entry gets a vote while any copy survives |
 | `ReadinessTest` plays Raft itself. A test on a cluster was dropped, because it passed on the bug | Yes, but no test covers readiness with a real log that is slow to replay | A member is ready before the end of its own log |
-| The audit's `free_ports` (`2485ebe`, `60c1fb7`) draws below the range for outgoing connections, or else above it | Yes. No check changed, and ports never came from the seed's generator. It no longer meets a port taken by chance, which [a deployment must avoid](../docs/deploying.md#ports-and-trust) too. With no room on either side, or without Linux's `/proc`, it takes that chance again | As before: a node exits unasked, or is not ready in 45 s |
+| The audit's `free_ports` (`2485ebe`, `60c1fb7`) draws below the range for outgoing connections, or else above it | Yes. No check changed, and ports never came from the seed's generator. It no longer meets a port taken by chance, which [a deployment must avoid](../docs/security.md#ports) too. With no room on either side, or without Linux's `/proc`, it takes that chance again | As before: a node exits unasked, or is not ready in 45 s |
 | The simulated leader's own writes take time (`0c60302`) | Yes, and it reaches more: no check changed, and elections still lose entries in a tenth of the runs. It changed the course of every seed, so -1675 was judged on the build before | As before, or if no seed meets a short and a long hiccup |
 | `ReusedSegmentsTest` (`dd5c784`) looks only under `raft/`. Its first version failed, because it could watch the rehearsal's file | Yes. It asserts the same, and the wrong file was never written again | The first segment never comes to hold later entries, a restart reports damage, or the streams differ |
 | `RejoinTest` damages the middle of what a file holds. The middle of the file had come to lie among a reused segment's zeros | Yes, again. In the one run that we looked at, entries filled only 30% of the file | The member does not come back, or the streams differ |

@@ -56,7 +56,7 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
   In the compact layout the replicas that feed front ends are the witnesses, so losing two of them is an outage.
   A client that is more than `recent_output_mb` behind is served from the archives, so it waits while both snapshotters are down.
 - *With TLS* it **is broken** when thousands of sessions must leave a front end at once and processors are short ([P3](bugs/P3-many-sessions-move-under-tls.md)).
-- *After a loss of quorum* the backlog is due within 2 s of its return, so the venue must be able to apply all of it in that time. Clients' [windows](../docs/protocol.md#4-sending-too-much-or-reading-too-little) keep it to 1.25 s of orders however long the outage was,
+- *After a loss of quorum* the backlog is due within 2 s of its return, so the venue must be able to apply all of it in that time. Clients' [windows](../docs/protocol.md#4-sending-too-much) keep it to 1.25 s of orders however long the outage was,
   and their cancels. `BoundedWaitTest` shows that for 30 s, on a venue that is nine tenths full. A session that keeps no window, or piles up cancels, is answered after the others and may be late.
 
 **6. A version switch or rollback applies at one number on all replicas.**
@@ -72,7 +72,7 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
   `PowerCutTest`, and the models in `models/`.
 - *Limits:* two stale disks of three can be told from healthy ones only by a relay that has seen more (`RelayAheadTest`). With three sequencers, a reboot needs both others.
   `override` can lose acknowledged orders, and says so. If every disk that knew a [timeline](../docs/stream.md#timelines) is lost, nothing shows that it existed.
-  Sequencers that are all put back to snapshots of their whole disks cannot know it. Clients that name the timeline are still told, but others may not be, so [restore by copying files](../docs/runbooks/lost-quorum.md#records-that-are-lost-for-good).
+  Sequencers that are all put back to snapshots of their whole disks cannot know it. Clients that name the timeline are still told, but others may not be, so [restore by copying files](../docs/runbooks/lost-disks.md#records-that-are-lost-for-good).
   Nodes that are cut off from the sequencers cannot know that their records were given up, though nobody who knows will follow them (`TimelineTest`, `AbandonedBranchTest`, `ForkedHistoryTest`).
   The audit runs on one machine, without TLS, and cuts nodes off
   wholly or not at all.
@@ -134,12 +134,12 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | Every output follows from the rules; money is conserved; a liquidation proposed twice acts once | [rules.md](../docs/rules.md) | `DifferentialTest`, `ConservationTest`, `PerpetualTest` |
 | The core is deterministic and total, and trading allocates nothing | [core.md](../docs/core.md) | `DeterminismTest`, `CoreFuzzTest` |
 | Reading ahead changes no result; a damaged index never gives a certified wrong answer | [core.md](../docs/core.md) | `DeterminismTest`, `CoreFuzzTest`, `OrderIndexTest` |
-| Every kind of node refuses a directory that another release wrote in another format | [deploying.md](../docs/deploying.md#upgrading) | `NodeCommandTest` |
+| Every kind of node refuses a directory that another release wrote in another format | [deploying.md](../docs/maintenance.md#restarting-a-node) | `NodeCommandTest` |
 | A replica attests and serves only within half a second of the head | [agreement.md](../docs/agreement.md) | `ProgressTest` |
 | A loading replica waits at most 5 s for a fresh snapshot | [agreement.md](../docs/agreement.md) | `SnapshotOnDemandTest`, for the snapshotter's side |
 | History is dropped only behind two snapshots that are each held twice | [agreement.md](../docs/agreement.md) | `RetentionTest`, `AgreementTest` |
 | `status` names a full disk, and blames the witnesses only when they are the cause | [a full disk](../docs/runbooks/full-disk.md) | `FullDiskTest`, which is skipped for a user who may not mount; `ReplicaStatusTest` |
-| The stream is kept within `retain_mb`, as far as such snapshots and the retention period allow | [deploying.md](../docs/deploying.md#disk) | `LargeRecordsTest`, `RetentionTest` |
+| The stream is kept within `retain_mb`, as far as such snapshots and the retention period allow | [deploying.md](../docs/sizing.md#disk) | `LargeRecordsTest`, `RetentionTest` |
 | It stays until its output is in two archives, and a gap in an archive is made again from it | [stream.md](../docs/stream.md#the-output-archive) | `ArchiveGapTest` |
 | It is kept for the retention period, as are responses and reports; a wiped snapshotter copies those | [stream.md](../docs/stream.md#how-long-things-are-kept) | `RetentionPeriodTest`, `ShortOfDiskTest`, `ArchivedOutputTest` |
 | A shortage of disk refuses orders and then halts the venue, which opens again by itself | [stream.md](../docs/stream.md#when-disks-run-short) | `DisksTest`, `FullDisksTest`, `ShortOfDiskTest` |
@@ -155,9 +155,9 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | A new leader gets all writers' backlogs side by side | [sequencer.md](../docs/sequencer.md) | `OutboxTest`, for one writer's window; the effect is measured in `journal/053` |
 | Entries are `entry_interval_us` apart, unless one is full | [deploying.md](../docs/deploying.md) | `IntakeTest`, but not for a full one; `EntryPaceTest` for the default; the chaos runs that drop history. The audit and the simulation leave it at 0 |
 | A replica's cycle ends before its output can overfill the ring, and skips nothing | `journal/108` | `FollowerTest`, the simulation. One record can still overfill it, which closes that role until it has opened afresh |
-| Risk finds every account that is below maintenance, in passes that begin at least four times a second | [queries.md](../docs/queries.md#liquidation) | `MarginWatchTest` compares each pass with a scan of all accounts |
+| Risk finds every account that is below maintenance, in passes that begin at least four times a second | [queries.md](../docs/liquidation.md) | `MarginWatchTest` compares each pass with a scan of all accounts |
 | An action on a node is sequenced with its operator, also after an outage | [deploying.md](../docs/deploying.md) | `NodeActionsTest` |
 | A roll never breaks a quorum; only nodes and operators with keys get in | [deploying.md](../docs/deploying.md) | `StopSafetyTest`, `LiveUpgradeTest`, `TlsTest` |
-| Strangers cannot use up a node's files or keep its peers out; an admin port waits for no caller, and takes no action from another site | [deploying.md](../docs/deploying.md#limits-on-connections) | `StrangersTest`, `NewcomersTest`, `AdminServerTest` |
-| A node's key does only what its roles need; keys are revoked, renewed and replaced while trading | [deploying.md](../docs/deploying.md#what-a-nodes-key-opens), [keys](../docs/runbooks/keys.md) | `StolenKeyTest`, `KeyChangeTest` |
+| Strangers cannot use up a node's files or keep its peers out; an admin port waits for no caller, and takes no action from another site | [deploying.md](../docs/security.md#limits-on-connections) | `StrangersTest`, `NewcomersTest`, `AdminServerTest` |
+| A node's key does only what its roles need; keys are revoked, renewed and replaced while trading | [deploying.md](../docs/security.md#what-a-nodes-key-opens), [keys](../docs/runbooks/keys.md) | `StolenKeyTest`, `KeyChangeTest` |
 | Only an operator's key shows a book on an admin port; a revoked key stops working at once | [monitoring.md](../docs/monitoring.md), [deploying.md](../docs/deploying.md) | `TlsTest` |

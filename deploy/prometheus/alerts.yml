@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} held records that are not in the venue's history. Clients may have heard of them"
-          runbook: runbooks/lost-quorum.md
+          runbook: runbooks/lost-disks.md
       - alert: NoWitnessMajority
         expr: count by (site) (meridian_uncertified == 1) >= count by (site) (meridian_uncertified) / 2
         for: 15s

@@ -11,7 +11,7 @@ By reading. The first rule, that nothing is shed within a second, fails 280 of 2
 ## Cause
 
 The venue's own limits were lowered on purpose, to half a second and to 100 ms in an overload, since a longer queue broke the two seconds at twice the capacity. The check followed, but more loosely
-than [protocol.md](../../docs/protocol.md#4-sending-too-much-or-reading-too-little) says.
+than [protocol.md](../../docs/protocol.md#4-sending-too-much) says.
 
 ## Fix
 

@@ -23,4 +23,4 @@ The stream, responses and reports are [kept for a stated time](../225-keeping-ou
 
 ## Cost
 
-[Larger disks](../../docs/deploying.md#disk).
+[Larger disks](../../docs/sizing.md#disk).

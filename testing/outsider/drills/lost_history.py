@@ -53,7 +53,7 @@ def main(venue: Venue, only_sequencers: bool) -> None:
 
 
 def give_up_records(venue: Venue) -> None:
-    """As docs/runbooks/lost-quorum.md says. Each 'up' starts the nodes that have halted, and is not waited for."""
+    """As docs/runbooks/lost-disks.md says. Each 'up' starts the nodes that have halted, and is not waited for."""
     def is_mended() -> bool:
         venue.start("up", "./meridian", "up", "-c", venue.directory)
         time.sleep(5)

@@ -48,7 +48,7 @@ def all_replicas_but_one_wiped(trial, cluster, network):
 
 @act()
 def every_snapshot_lost(trial, cluster, network):
-    """One witness's memory is all that is left. If it asks for an operator, docs/runbooks/lost-quorum.md is followed."""
+    """One witness's memory is all that is left. If it asks for an operator, docs/runbooks/lost-disks.md is followed."""
     leave_one_witness(trial, cluster, with_its_snapshots=False)
 
 
@@ -113,7 +113,7 @@ def machine_wiped(trial, cluster, network):
 
 
 def lose_quorum(trial, cluster, lost):
-    """The relays run on, so by docs/runbooks/lost-quorum.md nothing that a client has heard of may be lost."""
+    """The relays run on, so by docs/runbooks/lost-disks.md nothing that a client has heard of may be lost."""
     reason, done = f"incident-{len(trial.windows)}", []
 
     def decide(action, node, *flags):

@@ -9,7 +9,7 @@ import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
 import meridian.risk.liquidation.Proposer;
 
-/** The risk role: answers queries and proposes liquidations, both from the core's state. See docs/queries.md. */
+/** The risk role: answers queries and proposes liquidations, both from the core's state. See docs/liquidation.md. */
 public final class Risk implements RoleFactory {
     @Override
     public Set<Channel> channels() {

@@ -5,7 +5,7 @@ import java.net.InetAddress;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
-/** The places and threads that one listening port has for its connections. docs/deploying.md lists them for operators. */
+/** The places and threads that one listening port has for its connections. docs/security.md lists them for operators. */
 final class PortLimits {
     /** Few enough that a newcomer is read before others can displace it. */
     static final int ACCEPTS_PER_POLL = 16;

@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "set-capacity",
         description = "Set how many orders may be open on the whole venue.",
-        footer = {"", "Give every replica the heap for it first: see docs/deploying.md."})
+        footer = {"", "Give every replica the heap for it first: see docs/sizing.md."})
 public final class SetCapacityCommand extends OperatorCommand {
     @Parameters(paramLabel = "ORDERS", description = "At first 2000000. Lowering it cancels nothing.")
     private int orders;
@@ -23,6 +23,6 @@ public final class SetCapacityCommand extends OperatorCommand {
                         RejectReason.InvalidField,
                         "ORDERS must be from 1 to 8000000",
                         RejectReason.VenueFull,
-                        "a replica's heap could not hold that many: see docs/deploying.md"));
+                        "a replica's heap could not hold that many: see docs/sizing.md"));
     }
 }
