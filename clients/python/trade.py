@@ -344,7 +344,7 @@ def whole(word: str, bits: int) -> int:
 
 
 def main():
-    gateways = [(host, int(port)) for host, port in (address.split(":") for address in sys.argv[2].split(","))]
+    gateways = [(host, int(port)) for host, port in (address.split(":") for address in sys.argv[2].replace(",", " ").split())]
     session = Session(gateways, sys.argv[1], os.environ["MERIDIAN_PASSWORD"])
     for line in typed_lines(session):
         words = line.partition("#")[0].lower().split()

@@ -9,7 +9,7 @@ final class Addresses {
 
     /** From {@code host:port,host:port}. */
     static List<InetSocketAddress> parse(String list) {
-        return Arrays.stream(list.split(","))
+        return Arrays.stream(list.split("[, ]+"))
                 .map(address -> address.split(":"))
                 .map(parts -> new InetSocketAddress(parts[0], Integer.parseInt(parts[1])))
                 .toList();
