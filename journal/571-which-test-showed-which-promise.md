@@ -125,11 +125,11 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | An empty machine's replicas serve before its relay has the history, which it still gets in full | [stream.md](../docs/stream.md#replicas) | `EmptyMachineTest`, `DetourTest`. Not yet on separate machines |
 | A restarted sequencer is not ready before it has replayed its log | [sequencer.md](../docs/sequencer.md#operating) | `ReadinessTest` |
 | A feed continues at any front end; a snapshot splices into it exactly | [market-data.md](../docs/market-data.md) | Audit; `MarketDataTest` |
-| Market data, drop copy and risk stay within 2 s while a replica of theirs can be fed | [harness.md](../docs/harness.md#the-figures) | Chaos, `LagJudgeTest`, `DropCopyClientTest` |
+| Market data, drop copy and risk stay within 2 s while a replica of theirs can be fed | [harness.md](../docs/bench.md#report) | Chaos, `LagJudgeTest`, `DropCopyClientTest` |
 | FIX numbers belong to the venue, a report is never gap-filled, and each engine has a session of its own | [drop-copy.md](../docs/drop-copy.md) | Audit, `DropCopyTest`, `FirmSessionsTest` |
 | A firm can see that it lacks a report, and fetch it. No venue can make an application take a report exactly once, so the firm must drop duplicates by ID and watch its report numbers | [drop-copy.md](../docs/drop-copy.md#booking-each-report-once) | `ReportRecoveryTest`, `StockEnginesTest`, `LostRejectTest` |
-| Old clients keep working; no switch while a replica lacks the rules; one that meets unknown rules stops | [design.md](../docs/design.md#versions) | `RequestTest`, `AdmissionTest`, `RuleVersionsTest` |
-| A sequencer that lies is outvoted | [design.md](../docs/design.md#the-stream) | `VouchingTest`, audit |
+| Old clients keep working; no switch while a replica lacks the rules; one that meets unknown rules stops | [design.md](../docs/versions.md) | `RequestTest`, `AdmissionTest`, `RuleVersionsTest` |
+| A sequencer that lies is outvoted | [design.md](../docs/stream.md) | `VouchingTest`, audit |
 | No answer to a query is uncertified, or older than asked for | [queries.md](../docs/queries.md) | `RiskTest` |
 | Every output follows from the rules; money is conserved; a liquidation proposed twice acts once | [rules.md](../docs/rules.md) | `DifferentialTest`, `ConservationTest`, `PerpetualTest` |
 | The core is deterministic and total, and trading allocates nothing | [core.md](../docs/core.md) | `DeterminismTest`, `CoreFuzzTest` |
@@ -149,7 +149,7 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | A torn tail needs no operator, whatever its payload; other damage to a Raft log counts as lost data, and what precedes it is kept | [sequencer.md](../docs/sequencer.md) | `DamagedLogTest`, `SegmentScanTest` |
 | A reused Raft segment holds only its own entries, and a bad byte among a closed one's zeros is no loss | [sequencer.md](../docs/sequencer.md) | Audit, `BlankSegmentTest`, `ReusedSegmentsTest`, `DamagedLogTest` |
 | Stale bytes in a reused stream file, chunk or snapshot are never served, or taken for damage after a kill; a reader whose file is reused is told "gone" | [stream.md](../docs/stream.md) | `SegmentReuseTest`, `ChunkReuseTest`, `SnapshotStoreTest`, and [chaos that drops history](../docs/harness.md). No test checks the order of fsyncs and renames. The outsider's `full-archive` fills the archive under faults |
-| Spares are bounded, and none is kept on a nearly full disk or if a backup links to it | [deploying.md](../docs/deploying.md#spare-files) | `SpareFilesTest`, `SegmentReuseTest` |
+| Spares are bounded, and none is kept on a nearly full disk or if a backup links to it | [deploying.md](../docs/maintenance.md#a-nodes-directory) | `SpareFilesTest`, `SegmentReuseTest` |
 | An older binary can start from reused files | [CHANGELOG.md](../CHANGELOG.md), `journal/038` | By reading only |
 | A sequencer's rehearsal leaves nothing behind, and voting and sequencing never wait for it | [deploying.md](../docs/deploying.md) | The first by `SequencerWarmUpTest`. The audit and chaos turn it off, so only the benchmark's faults meet it |
 | A new leader gets all writers' backlogs side by side | [sequencer.md](../docs/sequencer.md) | `OutboxTest`, for one writer's window; the effect is measured in `journal/053` |

@@ -13,7 +13,7 @@ Chunks were dropped whole, and no snapshotter knew what had been delivered.
 ## Fix
 The orders and clearing front ends report what each owner has said that it has (`DeliveryReport`). A chunk that no longer fits is thinned down to the responses and reports that nobody has reported, and those are kept for
 `undelivered_keep_s`, a day, while the disk has `output_reserve_mb` of room. `UndeliveredOutput` raises `undelivered_at_risk` before any goes, and under pressure gives up all else first. Thinned chunks are copied and mended like whole ones.
-[stream.md](../../docs/stream.md#what-is-dropped-first) has the rules.
+[stream.md](../../docs/stream.md#how-long-things-are-kept) has the rules.
 
 The reports are not in the sequence, and a snapshotter forgets them when it stops. Each such loss only makes it keep more. Putting them in the sequence would have cost 3,000 records a second and a change to the core.
 
@@ -24,7 +24,7 @@ A review found two more ways to lose such output.
 
 A second review closed the rest.
 - Bytes that lay unread in a socket counted as delivered, and so did all that came before the number at which a client resumed, even if it had once started from now. The venue no longer guesses.
-  A trader sends a [receipt](../../docs/protocol.md#receipts), and a firm's engine answers a TestRequest (`Receipts`).
+  A trader sends a [receipt](../../docs/protocol.md#how-long-responses-are-kept), and a firm's engine answers a TestRequest (`Receipts`).
 - A firm's rejected reports counted as delivered, and so did all between a short resend and its Logon.
 - A front end that had been taken over could report numbers that did not exist yet, or go on reporting after the session's password had been changed. A replica now believes it only about numbers that exist,
   and about a trader only while it is logged in there. A front end that knows a session's password can still speak for it, as it could by logging in.

@@ -70,7 +70,7 @@ public final class BenchOptions {
     @Option(
             names = "--machines",
             paramLabel = "FILE",
-            description = "Run the venue and the load on these machines, by ssh. See docs/harness.md.")
+            description = "Run the venue and the load on these machines, by ssh. See docs/bench.md.")
     Path machines;
 
     @Option(

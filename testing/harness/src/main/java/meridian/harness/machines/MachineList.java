@@ -15,7 +15,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.TomlTable;
 
 /**
- * The file that says which machine does what in a run. docs/harness.md has an example.
+ * The file that says which machine does what in a run. docs/bench.md has an example.
  *
  * @param bench the benchmark's own machine, as the load's machines reach it
  * @param directory on every machine, where the run's own directory is made
