@@ -21,7 +21,7 @@ def describe(call: Call, total: int, least_percent: float) -> str:
         if 100 * callee.samples / total >= least_percent:
             inner = describe(callee, total, least_percent)
             passes_on = inner and any(each.samples >= 0.88 * callee.samples for each in callee.callees.values())
-            own = f"{re.sub(r'[$]+Lambda.*', '', name)} {100 * callee.samples / total:.0f}"
+            own = f"{name} {100 * callee.samples / total:.0f}"
             parts.append(inner if passes_on else f"{own}({inner})" if inner else own)
     return " ".join(parts)
 
@@ -36,7 +36,7 @@ def main() -> None:
                 call = root
                 call.samples += int(count)
                 for frame in frames:
-                    call = call.callees[frame]
+                    call = call.callees[re.sub(r"[$]+Lambda.*", "", frame)]
                     call.samples += int(count)
     print(f"{root.samples} samples: {describe(root, max(1, root.samples), float(sys.argv[2]))}")
 

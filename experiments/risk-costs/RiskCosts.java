@@ -1,0 +1,142 @@
+package meridian.harness.core;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.core.ChainListener;
+import meridian.core.Core;
+import meridian.core.ReadAhead;
+import meridian.harness.workload.WorkloadFile;
+import meridian.replica.CoreOutput;
+import meridian.risk.liquidation.Liquidator;
+import meridian.risk.liquidation.Proposer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Plays a recorded workload through a core and a liquidator, which take turns on two threads. See README.md. */
+public class RiskCosts implements Proposer {
+    static final long STEP_NANOS = 2_000_000, REPORT_NANOS = Long.getLong("seconds", 5) * 1_000_000_000;
+    static final boolean WITH_RISK = !Boolean.getBoolean("witness");
+    static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    final Core core = new Core(CoreOutput.toNobody());
+    final ReadAhead readAhead = core.readingAhead(core::decide);
+    final Queue<Runnable> looks = new ArrayDeque<>(), answers = new ArrayDeque<>();
+    final Thread deciding = Thread.currentThread(), role = new Thread(this::serve, "role");
+    volatile boolean rolesTurn;
+    long nowNanos, reportedNanos, began, decideNanos, lookNanos, roleNanos, longestPoll, proposals, records, garbage, pauseMillis;
+    boolean measured;
+
+    public static void main(String[] arguments) throws Exception {
+        Path tape = Path.of(arguments[1]);
+        if (!Files.exists(tape)) {
+            Traffic.record(WorkloadFile.parse(Files.readString(Path.of(arguments[0]))), Files.createDirectories(tape));
+            System.out.println("recorded; run it again to play");
+            return;
+        }
+        RiskCosts costs = new RiskCosts();
+        costs.role.setDaemon(true);
+        costs.role.start();
+        long sequence = 0;
+        for (Path file : Tape.files(tape)) {
+            costs.measured = Tape.isMeasured(file);
+            costs.role.setName(costs.measured ? "role" : "early");
+            try (FileChannel channel = FileChannel.open(file)) {
+                var bytes = new UnsafeBuffer(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()).load());
+                sequence = Tape.play(bytes, sequence, (number, time, kind, writer, payload, offset, length) -> {
+                    if (time - costs.nowNanos >= STEP_NANOS) {
+                        costs.step(time - time % STEP_NANOS);
+                    }
+                    costs.readAhead.onRecord(number, time, kind, writer, payload, offset, length);
+                });
+            }
+        }
+    }
+
+    void step(long timeNanos) {
+        readAhead.flush();
+        long decided = THREADS.getCurrentThreadCpuTime();
+        decideNanos += decided - began;
+        while (!looks.isEmpty()) {
+            looks.remove().run();
+        }
+        lookNanos += THREADS.getCurrentThreadCpuTime() - decided;
+        nowNanos = timeNanos;
+        rolesTurn = WITH_RISK;
+        LockSupport.unpark(role);
+        core.publish(ChainListener.NOBODY);
+        while (rolesTurn) {
+            Thread.onSpinWait();
+        }
+        if (timeNanos - reportedNanos >= REPORT_NANOS) {
+            report();
+        }
+        began = THREADS.getCurrentThreadCpuTime();
+    }
+
+    void report() {
+        long allocated = THREADS.getThreadAllocatedBytes(deciding.getId()) + THREADS.getThreadAllocatedBytes(role.getId());
+        long paused = ManagementFactory.getGarbageCollectorMXBeans().get(0).getCollectionTime();
+        double span = nowNanos - reportedNanos;
+        if (measured) {
+            System.out.printf(
+                    "%7.0f records/s %6.0f proposals/s; processors: deciding %.3f looks %.3f role %.3f; longest poll %3d ms; garbage %5.1f MB/s, stopped %4.1f ms/s%n",
+                    (core.sequence() - records) * 1e9 / span, proposals * 1e9 / span, decideNanos / span, lookNanos / span, roleNanos / span,
+                    longestPoll / 1_000_000, (allocated - garbage) * 1e3 / span, (paused - pauseMillis) * 1e9 / span);
+        }
+        reportedNanos = nowNanos;
+        records = core.sequence();
+        garbage = allocated;
+        pauseMillis = paused;
+        decideNanos = lookNanos = roleNanos = longestPoll = proposals = 0;
+    }
+
+    void serve() {
+        Liquidator liquidator = null;
+        while (true) {
+            while (!rolesTurn) {
+                LockSupport.park();
+            }
+            long start = THREADS.getCurrentThreadCpuTime();
+            liquidator = liquidator == null ? new Liquidator(this, nowNanos) : liquidator;
+            while (!answers.isEmpty()) {
+                answers.remove().run();
+            }
+            liquidator.poll(nowNanos);
+            long spent = THREADS.getCurrentThreadCpuTime() - start;
+            roleNanos += spent;
+            longestPoll = Math.max(longestPoll, spent);
+            rolesTurn = false;
+        }
+    }
+
+    @Override
+    public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        looks.add(() -> {
+            T seen = look.apply(core);
+            answers.add(() -> answer.accept(seen));
+        });
+    }
+
+    @Override
+    public boolean current() {
+        return true;
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return true;
+    }
+
+    @Override
+    public void propose(DirectBuffer message) {
+        proposals++;
+    }
+}
