@@ -6,7 +6,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.Predicate;
+import meridian.operator.Roles;
+import meridian.operator.warmup.WarmUp;
+import meridian.platform.NodeRole;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +48,9 @@ public class RiskCosts implements Proposer {
             System.out.println("recorded; run it again to play");
             return;
         }
+        if (Boolean.getBoolean("warm")) {
+            warmUp(WITH_RISK ? Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER) : Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.MARKETDATA, NodeRole.DROPCOPY));
+        }
         RiskCosts costs = new RiskCosts();
         costs.role.setDaemon(true);
         costs.role.start();
@@ -58,6 +68,14 @@ public class RiskCosts implements Proposer {
                 });
             }
         }
+    }
+
+    /** As long as it takes to apply what a replica does in its warm-up on an idle machine. */
+    static void warmUp(Set<NodeRole> roles) throws Exception {
+        var run = WarmUp.class.getDeclaredMethod("run", Set.class, Map.class, boolean.class, Duration.class, Predicate.class);
+        run.setAccessible(true);
+        Predicate<Object> enough = soFar -> Long.parseLong(soFar.toString().split("[=,]")[1]) > 250_000;
+        System.out.println(run.invoke(null, roles, Roles.factories(roles), false, Duration.ofSeconds(60), enough));
     }
 
     void step(long timeNanos) {
