@@ -57,11 +57,10 @@ public class RiskCosts implements Proposer {
         long sequence = 0;
         for (Path file : Tape.files(tape)) {
             costs.measured = Tape.isMeasured(file);
-            costs.role.setName(costs.measured ? "role" : "early");
             try (FileChannel channel = FileChannel.open(file)) {
                 var bytes = new UnsafeBuffer(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()).load());
                 sequence = Tape.play(bytes, sequence, (number, time, kind, writer, payload, offset, length) -> {
-                    if (time - costs.nowNanos >= STEP_NANOS) {
+                    if (time - costs.nowNanos >= STEP_NANOS || number % 8_192 == 0) {
                         costs.step(time - time % STEP_NANOS);
                     }
                     costs.readAhead.onRecord(number, time, kind, writer, payload, offset, length);
