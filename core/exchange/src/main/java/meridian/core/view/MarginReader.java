@@ -1,7 +1,5 @@
 package meridian.core.view;
 
-import java.util.ArrayList;
-import java.util.List;
 import meridian.core.state.Account;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
@@ -38,8 +36,8 @@ public final class MarginReader {
     private final Account account;
     private final Position position;
     private final Order order;
-    private final PerpetualView[] views = new PerpetualView[ExchangeView.MAX_INSTRUMENT_ID + 1];
-    private final int[] amendmentsSeen = new int[views.length];
+    private final MarginTerms[] terms = new MarginTerms[ExchangeView.MAX_INSTRUMENT_ID + 1];
+    private final int[] amendmentsSeen = new int[terms.length];
     private MarginVisitor visitor;
     /** How many more changes that visitor may be given. */
     private int room = MOST_PER_VISITOR;
@@ -73,72 +71,43 @@ public final class MarginReader {
         return nextChange == touched.count() && nextPlace == FINISHED;
     }
 
-    /** Its rows are trusted, like those that are read between records: the core judges whatever is proposed from them. */
-    public List<PerpetualView> perpetuals(Wanted wanted) {
+    /** Gives the visitor every perpetual. Their rows are trusted, like those that are read between records: the core judges whatever is proposed from them. */
+    public void readPerpetuals(Wanted wanted) {
         state.store.trust();
         try {
-            return readPerpetuals(wanted);
+            long nowNanos = state.venue.checked().lastTimeNanos();
+            boolean disksHaveRoom = state.storage.diskLevel() != DiskLevel.Full;
+            for (int id = 1; id <= state.instruments.highestRow(); id++) {
+                Instrument book = state.instruments.find(id);
+                if (book != null && book.isPerpetual()) {
+                    visitor.onPerpetual(id, terms(book), book.markPrice(), book.fundingIndex(), book.openInterest());
+                    for (int sign = 1; sign >= -1; sign -= 2) {
+                        visitor.onSide(
+                                state.positions.holders.count(id, sign),
+                                disksHaveRoom && book.allowsLiquidating(sign, nowNanos),
+                                depth(book, sign, wanted.quantity(id, sign)));
+                    }
+                }
+            }
         } finally {
             state.store.stopTrusting();
         }
     }
 
-    private List<PerpetualView> readPerpetuals(Wanted wanted) {
-        List<PerpetualView> perpetuals = new ArrayList<>(state.instruments.highestRow());
-        long nowNanos = state.venue.checked().lastTimeNanos();
-        for (int id = 1; id <= state.instruments.highestRow(); id++) {
-            Instrument book = state.instruments.find(id);
-            if (book != null && book.isPerpetual()) {
-                views[id] = view(book, views[id], wanted, nowNanos);
-                perpetuals.add(views[id]);
-            }
+    private MarginTerms terms(Instrument perpetual) {
+        int id = perpetual.id();
+        if (terms[id] == null || amendmentsSeen[id] != perpetual.amendments()) {
+            amendmentsSeen[id] = perpetual.amendments();
+            terms[id] = new MarginTerms(
+                    perpetual.valueMultiplier(),
+                    perpetual.valueDivisor(),
+                    perpetual.slack(),
+                    perpetual.initialMarginBps(),
+                    perpetual.maintenanceMarginBps(),
+                    perpetual.tierQuantity(),
+                    perpetual.liquidationFeeBps());
         }
-        return perpetuals;
-    }
-
-    /** Most are as they were, and garbage stops the core's thread too.  */
-    private PerpetualView view(Instrument book, PerpetualView last, Wanted wanted, long nowNanos) {
-        PerpetualView.Side longs = side(book, 1, last, wanted, nowNanos);
-        PerpetualView.Side shorts = side(book, -1, last, wanted, nowNanos);
-        boolean sameTerms = last != null && amendmentsSeen[book.id()] == book.amendments();
-        amendmentsSeen[book.id()] = book.amendments();
-        boolean same = sameTerms
-                && last.mark() == book.markPrice()
-                && last.fundingIndex() == book.fundingIndex()
-                && last.openInterest() == book.openInterest()
-                && last.longs().equals(longs)
-                && last.shorts().equals(shorts);
-        return same
-                ? last
-                : new PerpetualView(
-                        book.id(),
-                        book.markPrice(),
-                        book.fundingIndex(),
-                        sameTerms ? last.terms() : terms(book),
-                        longs,
-                        shorts,
-                        book.openInterest());
-    }
-
-    private static PerpetualView.Terms terms(Instrument perpetual) {
-        return new PerpetualView.Terms(
-                perpetual.valueMultiplier(),
-                perpetual.valueDivisor(),
-                perpetual.slack(),
-                perpetual.initialMarginBps(),
-                perpetual.maintenanceMarginBps(),
-                perpetual.tierQuantity(),
-                perpetual.liquidationFeeBps());
-    }
-
-    private PerpetualView.Side side(Instrument perpetual, int sign, PerpetualView last, Wanted wanted, long nowNanos) {
-        int holders = state.positions.holders.count(perpetual.id(), sign);
-        boolean allowed = state.storage.diskLevel() != DiskLevel.Full && perpetual.allowsLiquidating(sign, nowNanos);
-        long depth = depth(perpetual, sign, wanted.quantity(perpetual.id(), sign));
-        PerpetualView.Side was = last == null ? null : last.side(sign);
-        return was != null && was.holders() == holders && was.mayBeLiquidated() == allowed && was.depth() == depth
-                ? was
-                : new PerpetualView.Side(holders, allowed, depth);
+        return terms[id];
     }
 
     /** A side with too many prices to count is taken to have enough. Of icebergs, only the first order counts with what it hides. */

@@ -10,4 +10,14 @@ public interface MarginVisitor {
 
     /** Of the last account. With an exposure of 0, it has neither a position nor an order there. */
     void onPosition(int instrumentId, long size, long cost, long paidFundingIndex, long exposure);
+
+    /** Its longs follow, and then its shorts. */
+    void onPerpetual(int id, MarginTerms terms, long mark, long fundingIndex, long openInterest);
+
+    /**
+     * @param mayBeLiquidated whether the venue's disks, and the book's status and index, allow that now
+     * @param depth the quantity that rests as near to the mark as such a liquidation could ever reach. It is counted only as far as
+     *     was wanted, and is 0 only if there is none
+     */
+    void onSide(int holders, boolean mayBeLiquidated, long depth);
 }

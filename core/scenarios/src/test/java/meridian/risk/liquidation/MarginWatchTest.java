@@ -21,6 +21,7 @@ import meridian.core.view.PositionView;
 import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -163,7 +164,9 @@ class MarginWatchTest implements Proposer {
         ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
         scored[side.index()] = new ScoredHolders(0);
         IntStream.rangeClosed(1, holdings.highestAccountId()).forEach(id -> holdings.score(id, scored));
-        int[] ranked = scored[side.index()].rank(side, holdings).take(0, Long.MAX_VALUE, Long.MAX_VALUE, true);
+        IntArrayList names = new IntArrayList();
+        scored[side.index()].rank(side, holdings).take(0, Long.MAX_VALUE, Long.MAX_VALUE, true, names);
+        int[] ranked = names.toIntArray();
 
         assertThat(IntStream.of(ranked).sorted().toArray())
                 .isEqualTo(accounts()

@@ -1,24 +1,23 @@
 package meridian.risk.liquidation;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
-import org.agrona.concurrent.UnsafeBuffer;
 
-/** Memory outside the heap, so that no collection copies it, in blocks of a power of two of slots. A block is its first slot's number. */
+/** Memory in blocks of a power of two of slots. A block is its first slot's number. */
 final class Blocks {
-    /** The largest block fills a chunk. */
+    /** A chunk is too large ever to be young, so no collection copies it. On the heap it has huge pages, which it would not outside. */
     private static final int CHUNK_BITS = 13;
 
-    private final int slotBytes;
-    private final List<UnsafeBuffer> chunks = new ArrayList<>();
+    private final int slotWords;
     private final List<IntArrayList> freeByBits =
             Stream.generate(IntArrayList::new).limit(CHUNK_BITS + 1).toList();
+    private long[][] chunks = new long[1][];
+    private int chunksInUse;
 
-    Blocks(int slotBytes) {
-        this.slotBytes = slotBytes;
+    Blocks(int slotWords) {
+        this.slotWords = slotWords;
     }
 
     int take(int bits) {
@@ -27,8 +26,9 @@ final class Blocks {
             return free.removeAt(free.size() - 1);
         }
         if (bits == CHUNK_BITS) {
-            chunks.add(new UnsafeBuffer(ByteBuffer.allocateDirect(slotBytes << CHUNK_BITS)));
-            return (chunks.size() - 1) << CHUNK_BITS;
+            chunks = chunksInUse < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunksInUse);
+            chunks[chunksInUse] = new long[slotWords << CHUNK_BITS];
+            return chunksInUse++ << CHUNK_BITS;
         }
         int halves = take(bits + 1);
         free.addInt(halves + (1 << bits));
@@ -39,12 +39,12 @@ final class Blocks {
         freeByBits.get(bits).addInt(block);
     }
 
-    UnsafeBuffer chunk(int block) {
-        return chunks.get(block >>> CHUNK_BITS);
+    long[] chunk(int block) {
+        return chunks[block >>> CHUNK_BITS];
     }
 
     /** In its chunk. */
-    int offset(int block) {
-        return (block & ((1 << CHUNK_BITS) - 1)) * slotBytes;
+    int firstWord(int block) {
+        return (block & ((1 << CHUNK_BITS) - 1)) * slotWords;
     }
 }

@@ -11,6 +11,10 @@ record BookSide(int instrumentId, int sign) {
             .mapToObj(index -> new BookSide(index / 2, 2 * (index % 2) - 1))
             .toArray(BookSide[]::new);
 
+    static BookSide at(int index) {
+        return ALL[index];
+    }
+
     static BookSide of(Position position) {
         return ALL[index(position.instrumentId(), position.size())];
     }
@@ -20,7 +24,7 @@ record BookSide(int instrumentId, int sign) {
     }
 
     static int index(int instrumentId, long sign) {
-        return 2 * instrumentId + (sign > 0 ? 1 : 0);
+        return 2 * instrumentId + (int) (-sign >>> (Long.SIZE - 1));
     }
 
     int index() {

@@ -1,10 +1,5 @@
 package meridian.risk.liquidation;
 
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,6 +12,9 @@ final class DeleveragingQueues {
     /** With many millions of positions, a pass takes longer than a margin lasts. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Arrays that were given up in each lull of a crash would soon have to be collected. */
+    private static final long KEEP_MEMORY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     /** In a crash some side or other is always missing, and passes must not follow each other without a break. */
     private static final long REST_NANOS_PER_STEP = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -24,24 +22,38 @@ final class DeleveragingQueues {
 
     /** Accounts and their positions together. */
     private static final int ROWS_PER_STEP = 32_768;
-    /** Sorting stops for the step after this many, so that queries and proposals are not held up. */
-    private static final int HOLDERS_PER_STEP = 16_384;
 
-    private record Kept(Ranking ranking, long madeAtNanos) {}
+    /** So many accounts' cache misses overlap. */
+    private static final int GROUP = 64;
+
+    private static final class Side {
+        final ScoredHolders holders;
+        /** Null until one has been made. */
+        Ranking ranking;
+
+        long madeAtNanos;
+        boolean wanted;
+        long wantedSinceNanos;
+
+        Side(int expectedHolders) {
+            holders = new ScoredHolders(expectedHolders);
+        }
+    }
 
     private final Holdings holdings;
-    private final Map<BookSide, Kept> finished = new HashMap<>();
-    private final Map<BookSide, Long> wantedSinceNanos = new LinkedHashMap<>();
-    // The sides of the pass in hand.
-    private final Queue<BookSide> unsorted = new ArrayDeque<>();
+    private final Side[] sides = new Side[BookSide.COUNT];
+    /** Null but for the sides of the pass in hand. */
     private final ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
-    /** Kept while their sides' rankings are, since collecting so many arrays would stop the replica. */
-    private final Map<BookSide, ScoredHolders> scratch = new HashMap<>();
 
+    private boolean inPass;
     private int nextAccountId;
     private long passAtNanos;
     private long restNanos;
     private boolean anyIsMissing;
+
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     DeleveragingQueues(Holdings holdings, long nowNanos) {
         this.holdings = holdings;
@@ -50,76 +62,89 @@ final class DeleveragingQueues {
 
     /** The holders of the other side, or null until they have been ranked. */
     Ranking against(Position position, long nowNanos) {
-        return find(BookSide.opposing(position), RENEW_NANOS, nowNanos);
+        return find(position, RENEW_NANOS, nowNanos);
     }
 
     /** For a position that may need one soon. */
     void prepare(Position position, long nowNanos) {
-        find(BookSide.opposing(position), KEEP_NANOS - 2 * RENEW_NANOS, nowNanos);
+        find(position, KEEP_NANOS - 2 * RENEW_NANOS, nowNanos);
     }
 
-    private Ranking find(BookSide side, long renewAfterNanos, long nowNanos) {
-        Kept kept = finished.get(side);
-        boolean usable = kept != null && !kept.ranking().isSpent() && nowNanos - kept.madeAtNanos() <= KEEP_NANOS;
-        if (!usable || nowNanos - kept.madeAtNanos() > renewAfterNanos) {
-            wantedSinceNanos.putIfAbsent(side, nowNanos);
-            anyIsMissing |= !usable && scored[side.index()] == null;
+    private Ranking find(Position position, long renewAfterNanos, long nowNanos) {
+        int index = BookSide.opposing(position).index();
+        if (sides[index] == null) {
+            sides[index] = new Side(position.perpetual().side(-position.size()).holders);
         }
-        return usable ? kept.ranking() : null;
+        Side side = sides[index];
+        boolean usable = side.ranking != null && !side.ranking.isSpent() && nowNanos - side.madeAtNanos <= KEEP_NANOS;
+        if (!usable || nowNanos - side.madeAtNanos > renewAfterNanos) {
+            side.wantedSinceNanos = side.wanted ? side.wantedSinceNanos : nowNanos;
+            side.wanted = true;
+            anyIsMissing |= !usable && scored[index] == null;
+        }
+        return usable ? side.ranking : null;
     }
 
     /** Whether that ranking has been awaited for too long. */
     boolean isOverdue(Position position, long nowNanos) {
-        return nowNanos - wantedSinceNanos.getOrDefault(BookSide.opposing(position), nowNanos) > PATIENCE_NANOS;
+        Side side = sides[BookSide.opposing(position).index()];
+        return side != null && side.wanted && nowNanos - side.wantedSinceNanos > PATIENCE_NANOS;
     }
 
     boolean hasWorkLeft() {
-        return !unsorted.isEmpty();
+        return inPass;
     }
 
     void step(long nowNanos) {
-        if (unsorted.isEmpty() && nowNanos - passAtNanos >= (anyIsMissing ? restNanos : RENEW_NANOS)) {
+        if (!inPass && nowNanos - passAtNanos >= (anyIsMissing ? restNanos : RENEW_NANOS)) {
             beginPass(nowNanos);
         }
-        if (!unsorted.isEmpty()) {
+        if (inPass) {
             restNanos = Math.min(LONGEST_REST_NANOS, restNanos + REST_NANOS_PER_STEP);
             if (scoreSome()) {
-                sortSome(nowNanos);
+                endPass(nowNanos);
             }
         }
     }
 
     private void beginPass(long nowNanos) {
-        finished.values().removeIf(kept -> nowNanos - kept.madeAtNanos() > KEEP_NANOS);
-        scratch.keySet().retainAll(finished.keySet());
         passAtNanos = nowNanos;
         anyIsMissing = false;
         restNanos = 0;
         nextAccountId = 1;
-        for (BookSide side : wantedSinceNanos.keySet()) {
-            unsorted.add(side);
-            int holders =
-                    holdings.perpetual(side.instrumentId()).side(side.sign()).holders();
-            scored[side.index()] = scratch.computeIfAbsent(side, any -> new ScoredHolders(holders));
+        for (int index = 0; index < sides.length; index++) {
+            Side side = sides[index];
+            if (side != null && side.wanted) {
+                scored[index] = side.holders;
+                inPass = true;
+            } else if (side != null && nowNanos - side.madeAtNanos > KEEP_MEMORY_NANOS) {
+                sides[index] = null;
+            }
         }
     }
 
     /** Returns whether all have been. An ID without a position counts for a sixteenth of a row. */
     private boolean scoreSome() {
         for (int work = 0; work < 16 * ROWS_PER_STEP && nextAccountId <= holdings.highestAccountId(); ) {
+            if (nextAccountId % GROUP == 0) {
+                for (int id = nextAccountId; id < nextAccountId + GROUP; id++) {
+                    touched += holdings.touch(id, 0);
+                }
+            }
             work += 1 + 16 * holdings.score(nextAccountId++, scored);
         }
         return nextAccountId > holdings.highestAccountId();
     }
 
-    private void sortSome(long nowNanos) {
-        for (int sorted = 0; sorted < HOLDERS_PER_STEP && !unsorted.isEmpty(); ) {
-            BookSide side = unsorted.remove();
-            Ranking ranking = scored[side.index()].rank(side, holdings);
-            scored[side.index()] = null;
-            sorted += ranking.holders();
-            finished.put(side, new Kept(ranking, nowNanos));
-            wantedSinceNanos.remove(side);
+    private void endPass(long nowNanos) {
+        inPass = false;
+        for (int index = 0; index < sides.length; index++) {
+            if (scored[index] != null) {
+                sides[index].ranking = scored[index].rank(BookSide.at(index), holdings);
+                sides[index].madeAtNanos = nowNanos;
+                sides[index].wanted = false;
+                scored[index] = null;
+            }
         }
     }
 }

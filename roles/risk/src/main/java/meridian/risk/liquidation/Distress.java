@@ -1,13 +1,29 @@
 package meridian.risk.liquidation;
 
-/**
- * How an account stands that is below its maintenance margin.
- *
- * @param outOfDate whether the replica has been behind for so long that the venue may have changed much since
- */
-record Distress(int accountId, Margin margin, boolean outOfDate) {
-    Distress(int accountId, Margin margin) {
-        this(accountId, margin, false);
+/** How an account stands that is below its maintenance margin. It is used again for the next. */
+final class Distress {
+    private final Margin margin = new Margin();
+    private int accountId;
+    private boolean outOfDate;
+
+    Distress set(int id, Margin exact) {
+        accountId = id;
+        margin.set(exact.equity, exact.maintenance, exact.gross, exact.positions);
+        outOfDate = false;
+        return this;
+    }
+
+    int accountId() {
+        return accountId;
+    }
+
+    Margin margin() {
+        return margin;
+    }
+
+    /** Whether the replica has been behind for so long that the venue may have changed much since. */
+    boolean outOfDate() {
+        return outOfDate;
     }
 
     boolean urgent() {
@@ -15,10 +31,9 @@ record Distress(int accountId, Margin margin, boolean outOfDate) {
     }
 
     /** For a replica that is behind, and cannot know how far the account has fallen since. The core closes no more than it must. */
-    Distress atWorst() {
-        Margin bankrupt = margin.copy();
-        bankrupt.equity = Math.min(-1, margin.equity);
-        return new Distress(accountId, bankrupt, true);
+    void assumeTheWorst() {
+        margin.equity = Math.min(-1, margin.equity);
+        outOfDate = true;
     }
 
     /** Whether it is below a quarter of its maintenance margin, where a proposal that falls short may be the last in time. */

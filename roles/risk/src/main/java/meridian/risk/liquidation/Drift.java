@@ -2,7 +2,7 @@ package meridian.risk.liquidation;
 
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
-import meridian.core.view.PerpetualView;
+import meridian.core.view.MarginTerms;
 
 /**
  * One number that bounds how far any mark has moved, together with its funding. Each book advances by the share of each move, up or down.
@@ -27,23 +27,26 @@ final class Drift {
         return lead;
     }
 
-    /** Returns whether anything has moved. New terms count as a move that nobody outlasts. */
-    boolean advance(PerpetualView before, PerpetualView now, long venueNanos) {
+    /** Returns whether the book has moved. */
+    boolean advance(int instrumentId, double share, long venueNanos) {
         if (venueNanos - lapBeganNanos >= LAP_NANOS) {
             lapBeganNanos = venueNanos;
             lap = lead;
         }
-        double share = before == null || !before.terms().equals(now.terms()) ? BEYOND_EVERY_REACH : move(before, now);
         if (share > 0) {
-            books[now.id()] = Math.nextUp(Math.max(books[now.id()], lap) + share);
-            lead = Math.max(lead, books[now.id()]);
+            books[instrumentId] = Math.nextUp(Math.max(books[instrumentId], lap) + share);
+            lead = Math.max(lead, books[instrumentId]);
         }
         return share > 0;
     }
 
-    private static double move(PerpetualView before, PerpetualView now) {
-        double funding = Math.abs((double) (now.fundingIndex() - before.fundingIndex())) / FUNDING_UNITS_PER_PRICE;
-        double mark = (double) Math.abs(now.mark() - before.mark());
-        return Math.min(BEYOND_EVERY_REACH, (mark + funding) / (double) before.mark());
+    /** The share by which a book is about to move. New terms count as a move that nobody outlasts. */
+    static double move(Perpetual before, MarginTerms terms, long mark, long fundingIndex) {
+        if (before == null || !before.terms().equals(terms)) {
+            return BEYOND_EVERY_REACH;
+        }
+        double funding = Math.abs((double) (fundingIndex - before.fundingIndex())) / FUNDING_UNITS_PER_PRICE;
+        return Math.min(
+                BEYOND_EVERY_REACH, ((double) Math.abs(mark - before.mark()) + funding) / (double) before.mark());
     }
 }

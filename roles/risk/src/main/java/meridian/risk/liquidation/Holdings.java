@@ -5,13 +5,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import meridian.core.Core;
-import meridian.core.view.MarginVisitor;
-import meridian.core.view.PerpetualView;
+import meridian.core.view.MarginTerms;
 
 /** The role's own copy of every account's cash and positions, and of the prices. Its figures are exactly the core's. */
-final class Holdings implements MarginVisitor {
-    private final PerpetualView[] perpetuals = new PerpetualView[Core.MAX_INSTRUMENT_ID + 1];
+final class Holdings {
+    /** A score has seven digits, so an estimate of equity does for it if it has as many. */
+    private static final double SCORE_PRECISION = 1e-7;
+
+    private final Perpetual[] perpetuals = new Perpetual[Core.MAX_INSTRUMENT_ID + 1];
     private final Positions positions = new Positions();
+    private final Estimate estimate = new Estimate();
     private final Margin margin = new Margin();
     private final List<Position> sparePositions = new ArrayList<>();
     private final List<Position> held = new ArrayList<>();
@@ -21,10 +24,8 @@ final class Holdings implements MarginVisitor {
     private long[] accounts = new long[0];
 
     private int highestAccountId;
-
-    /** Keeps the compiler from dropping loads that only fill the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
+    /** Whether there may be a position on a perpetual that has just been listed. */
+    private boolean lacksPrices;
 
     /** The listeners must not read this copy, since it is in the middle of a change. */
     Holdings(IntConsumer onChanged, IntConsumer onLiquidated) {
@@ -32,8 +33,8 @@ final class Holdings implements MarginVisitor {
         this.onLiquidated = onLiquidated;
     }
 
-    @Override
-    public void onAccount(int accountId, long cash, boolean hasOrders, long liquidationCount, boolean whole) {
+    /** See {@link meridian.core.view.MarginVisitor#onAccount}. */
+    void onAccount(int accountId, long cash, boolean hasOrders, long liquidationCount, boolean whole) {
         if (2 * accountId >= accounts.length) {
             accounts = Arrays.copyOf(accounts, 4 * Integer.highestOneBit(accountId));
         }
@@ -50,29 +51,35 @@ final class Holdings implements MarginVisitor {
         }
     }
 
-    @Override
-    public void onPosition(int instrumentId, long size, long cost, long paidFundingIndex, long exposure) {
-        if (exposure == 0) {
-            positions.remove(instrumentId);
-        } else {
-            positions.put(instrumentId, size, cost, paidFundingIndex, exposure);
-        }
+    /** Of the last account. */
+    void onPosition(long key, long size, long cost, long paidFundingIndex) {
+        lacksPrices |= perpetuals[Positions.instrumentIdOf(key)] == null;
+        positions.put(key, size, cost, paidFundingIndex);
     }
 
-    /** Starts to bring the account into the cache. */
-    void touch(int accountId) {
-        int count = positions.moveTo(accountId);
-        if (count > 0) {
-            touched += accounts[2 * accountId] + positions.instrumentId(0) + positions.instrumentId(count - 1);
+    /** All that are listed come together. */
+    Perpetual onPerpetual(int id, MarginTerms terms, long mark, long fundingIndex, long openInterest) {
+        if (perpetuals[id] == null) {
+            perpetuals[id] = new Perpetual(id);
         }
+        perpetuals[id].update(terms, mark, fundingIndex, openInterest);
+        estimate.onPerpetual(perpetuals[id]);
+        lacksPrices = false;
+        return perpetuals[id];
     }
 
-    void onPerpetual(PerpetualView perpetual) {
-        perpetuals[perpetual.id()] = perpetual;
+    /** Starts to bring the account into the cache, and returns nothing of use. */
+    long touch(int accountId) {
+        return positions.touch(accountId) + (accountId <= highestAccountId ? accounts[2 * accountId] : 0);
+    }
+
+    /** Likewise for a position, or with instrument 0 for its first, once the account is there. */
+    long touch(int accountId, int instrumentId) {
+        return positions.touch(accountId, instrumentId);
     }
 
     /** Null for a moment after it has been listed. Until then its positions do not count. */
-    PerpetualView perpetual(int instrumentId) {
+    Perpetual perpetual(int instrumentId) {
         return perpetuals[instrumentId];
     }
 
@@ -90,8 +97,8 @@ final class Holdings implements MarginVisitor {
 
     long size(int accountId, int instrumentId) {
         positions.moveTo(accountId);
-        int index = positions.indexOf(instrumentId);
-        return index < 0 ? 0 : positions.size(index);
+        int slot = positions.slotOf(instrumentId);
+        return slot < 0 ? 0 : positions.size(slot);
     }
 
     /** Valid until the next call to this class. */
@@ -99,45 +106,51 @@ final class Holdings implements MarginVisitor {
         long equity = accounts[2 * accountId];
         long maintenance = 0;
         long gross = 0;
-        int count = positions.moveTo(accountId);
-        for (int index = 0; index < count; index++) {
-            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
+        for (int slot = positions.moveTo(accountId) - 1; slot >= 0; slot--) {
+            Perpetual perpetual = perpetuals[positions.instrumentId(slot)];
             if (perpetual != null) {
-                maintenance += perpetual.maintenance(positions.exposure(index));
-                if (positions.size(index) != 0) {
-                    equity += unrealised(perpetual, index);
-                    gross += perpetual.value(Math.abs(positions.size(index)));
+                maintenance += perpetual.maintenance(positions.exposure(slot));
+                if (positions.size(slot) != 0) {
+                    equity += unrealised(perpetual, slot);
+                    gross += perpetual.value(Math.abs(positions.size(slot)));
                 }
             }
         }
-        margin.equity = equity;
-        margin.maintenance = maintenance;
-        margin.gross = gross;
-        margin.positions = count;
-        return margin;
+        return margin.set(equity, maintenance, gross, positions.count());
+    }
+
+    /** As {@link #margin}, but quicker. The figures of an account that is plainly healthy are a little worse than the truth. */
+    Margin cautiousMargin(int accountId) {
+        estimate.addUp(accounts[2 * accountId], positions, positions.moveTo(accountId));
+        margin.set(
+                (long) (estimate.equity - estimate.error - 1),
+                (long) (estimate.maintenance + estimate.error + 1),
+                (long) (estimate.gross + estimate.error + 1),
+                positions.count());
+        return lacksPrices || margin.isInDistress() ? margin(accountId) : margin;
     }
 
     long initialMargin(int accountId) {
         long initial = 0;
-        for (int index = positions.moveTo(accountId) - 1; index >= 0; index--) {
-            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
-            initial += perpetual == null ? 0 : perpetual.initial(positions.exposure(index));
+        for (int slot = positions.moveTo(accountId) - 1; slot >= 0; slot--) {
+            Perpetual perpetual = perpetuals[positions.instrumentId(slot)];
+            initial += perpetual == null ? 0 : perpetual.initial(positions.exposure(slot));
         }
         return initial;
     }
 
     /** The list and its positions are valid until the next such call. */
     List<Position> positions(int accountId) {
-        int count = positions.moveTo(accountId);
+        int slots = positions.moveTo(accountId);
         held.clear();
-        while (sparePositions.size() < count) {
+        while (sparePositions.size() < positions.count()) {
             sparePositions.add(new Position());
         }
-        for (int index = 0; index < count; index++) {
-            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
-            long size = positions.size(index);
+        for (int slot = 0; slot < slots; slot++) {
+            Perpetual perpetual = perpetuals[positions.instrumentId(slot)];
+            long size = positions.size(slot);
             if (perpetual != null && size != 0) {
-                held.add(sparePositions.get(index).set(perpetual, size));
+                held.add(sparePositions.get(held.size()).set(perpetual, size));
             }
         }
         return held;
@@ -145,27 +158,40 @@ final class Holdings implements MarginVisitor {
 
     /** Scores those of the account's positions that are on a side which is being ranked. Returns how many it has in all. */
     int score(int accountId, ScoredHolders[] bySide) {
-        int count = positions.moveTo(accountId);
-        boolean added = false;
-        for (int index = 0; index < count; index++) {
-            PerpetualView perpetual = perpetuals[positions.instrumentId(index)];
-            long size = positions.size(index);
-            ScoredHolders holders = size == 0 ? null : bySide[BookSide.index(positions.instrumentId(index), size)];
+        if (!positions.hasAny(accountId)) {
+            return 0;
+        }
+        int slots = positions.moveTo(accountId);
+        boolean addedUp = false;
+        for (int slot = 0; slot < slots; slot++) {
+            long size = positions.size(slot);
+            // By arithmetic, since each branch would be a coin toss. No side of instrument 0 is ranked.
+            ScoredHolders holders =
+                    bySide[BookSide.index(positions.instrumentId(slot), size) * (Long.signum(size) & 1)];
             if (holders != null) {
-                Margin owner = added ? margin : margin(accountId);
-                added = true;
-                double cost = Math.abs((double) positions.cost(index));
-                holders.add(
-                        accountId,
-                        Ranking.score((double) unrealised(perpetual, index), cost, (double) owner.gross, (double)
-                                margin.equity),
-                        Math.abs(size));
+                if (!addedUp) {
+                    addUpForScores(accountId, slots);
+                    addedUp = true;
+                }
+                double cost = Math.abs((double) positions.cost(slot));
+                double score =
+                        Ranking.score(estimate.unrealised(positions, slot), cost, estimate.gross, estimate.equity);
+                holders.add(accountId, score, Math.abs(size));
             }
         }
-        return count;
+        return positions.count();
     }
 
-    private long unrealised(PerpetualView perpetual, int index) {
-        return perpetual.unrealised(positions.size(index), positions.cost(index), positions.paidFundingIndex(index));
+    private void addUpForScores(int accountId, int slots) {
+        estimate.addUp(accounts[2 * accountId], positions, slots);
+        if (lacksPrices || estimate.error > SCORE_PRECISION * Math.abs(estimate.equity)) {
+            margin(accountId);
+            estimate.equity = (double) margin.equity;
+            estimate.gross = (double) margin.gross;
+        }
+    }
+
+    private long unrealised(Perpetual perpetual, int slot) {
+        return perpetual.unrealised(positions.size(slot), positions.cost(slot), positions.paidFundingIndex(slot));
     }
 }

@@ -4,10 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.core.trading.Liquidations;
 import meridian.platform.Admin;
-import meridian.protocol.sbe.LiquidateEncoder;
-import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.replica.ReplicaContext;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Finds accounts below their maintenance margin and proposes their liquidation. The core judges each proposal afresh,
@@ -36,13 +33,10 @@ public final class Liquidator {
     /** On a small venue, one for each account in this time is enough. More could only fill a link that is slow already. */
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final Proposal ROLL_CALL = new Proposal(Liquidations.ROLL_CALL, 0, 0, 0, new int[0]);
     /** About what can be sent before the first result is back. The urgent accounts share it. */
     private static final int MESSAGES_PER_ROUND_TRIP = 512;
     /** As many as one position may take anyway, so that decoys cannot slow an account that has many. */
     private static final int LEAST_SHARE = 32;
-
-    private static final long COUNT_BITS = 0xFFFF_FFFFL;
 
     private final Proposer proposer;
     private final Holdings holdings = new Holdings(this::onChanged, this::onLiquidated);
@@ -50,13 +44,12 @@ public final class Liquidator {
     private final MarginWatch watch;
     private final DeleveragingQueues deleveraging;
     private final Takers takers;
-    private final ReviewQueue urgent = new ReviewQueue();
-    private final ReviewQueue others = new ReviewQueue();
+    private final Proposals proposals;
+    private final Review review;
+    private final DistressedAccounts distressed = new DistressedAccounts();
+    private final ReviewQueue urgent = new ReviewQueue(distressed);
+    private final ReviewQueue others = new ReviewQueue(distressed);
 
-    private final UnsafeBuffer message =
-            new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
-    private final LiquidateEncoder liquidate =
-            new LiquidateEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
     private final AtomicLong proposed = new AtomicLong();
     private final AtomicLong distressedCount = new AtomicLong();
     private long stepAtNanos;
@@ -78,7 +71,9 @@ public final class Liquidator {
         this.proposer = proposer;
         watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, nowNanos);
-        takers = new Takers(holdings, account -> urgent.holds(account) || others.holds(account), this::awaitTurn);
+        takers = new Takers(holdings, distressed, this::awaitTurn);
+        proposals = new Proposals(proposer, proposed);
+        review = new Review(holdings, takers, deleveraging, proposals);
         feed = new NewsFeed(proposer, takers::writeWanted, this::onNews, nowNanos);
         stepAtNanos = nowNanos;
         calledRollNanos = nowNanos;
@@ -94,7 +89,7 @@ public final class Liquidator {
         }
         stepAtNanos = nowNanos;
         long proposedBefore = proposed.get();
-        feed.step(nowNanos, distressed() > 0);
+        feed.step(nowNanos, distressed.size() > 0);
         callRoll(nowNanos);
         for (; steps > 0; steps--) {
             messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
@@ -103,13 +98,13 @@ public final class Liquidator {
             boolean reviewsAreLeft = proposer.hasRoom() && reviewSome(nowNanos);
             hasWorkLeft = reviewsAreLeft || watch.isInPass() || deleveraging.hasWorkLeft();
         }
-        distressedCount.lazySet(distressed());
+        distressedCount.lazySet(distressed.size());
         return (int) (proposed.get() - proposedBefore);
     }
 
     /** How long it can do without a poll. */
     public long idleNanos() {
-        return distressed() == 0 && !hasWorkLeft && !watch.isPassDue() && currentAtNanos - stepAtNanos >= 0
+        return distressed.size() == 0 && !hasWorkLeft && !watch.isPassDue() && currentAtNanos - stepAtNanos >= 0
                 ? Math.max(STEP_NANOS, feed.idleNanos(stepAtNanos))
                 : STEP_NANOS;
     }
@@ -122,7 +117,7 @@ public final class Liquidator {
         long intervalNanos = Math.max(ROLL_CALL_NANOS, TURN_NANOS / Math.max(1, accounts));
         if (isLongBehind(nowNanos) && nowNanos - calledRollNanos >= intervalNanos && proposer.hasRoom()) {
             calledRollNanos = nowNanos;
-            send(ROLL_CALL);
+            proposals.send(Liquidations.ROLL_CALL, 0);
         }
     }
 
@@ -130,15 +125,11 @@ public final class Liquidator {
         return nowNanos - currentAtNanos > LONG_BEHIND_NANOS;
     }
 
-    private int distressed() {
-        return urgent.size() + others.size();
-    }
-
     private void onNews(News news) {
         accounts = news.accounts;
         watch.onNews(news);
-        if (!news.perpetuals.isEmpty()) {
-            takers.onPrices(stepAtNanos, distressed());
+        if (news.perpetuals() > 0) {
+            takers.onPrices(stepAtNanos);
         }
     }
 
@@ -147,8 +138,7 @@ public final class Liquidator {
     }
 
     private void onLiquidated(int accountId) {
-        DistressedAccount ifUrgent = urgent.find(accountId);
-        DistressedAccount account = ifUrgent != null ? ifUrgent : others.find(accountId);
+        DistressedAccount account = distressed.find(accountId);
         if (account != null && account.onLiquidated()) {
             awaitTurn(account);
         }
@@ -156,16 +146,24 @@ public final class Liquidator {
 
     /** An account that has become urgent, or has grown, starts afresh, which ends any rest. */
     private void onDistress(Distress found) {
-        ReviewQueue queue = found.urgent() || urgent.find(found.accountId()) != null ? urgent : others;
-        if (queue.lacks(found)) {
-            others.remove(found.accountId());
-            queue.add(new DistressedAccount(holdings, takers, deleveraging, found.accountId(), stepAtNanos), found);
+        DistressedAccount known = distressed.find(found.accountId());
+        boolean isUrgent = found.urgent() || (known != null && known.urgent);
+        if (known == null || known.urgent != isUrgent || ReviewQueue.hasGrown(known, found)) {
+            forget(found.accountId());
+            DistressedAccount account = distressed.add(found.accountId(), stepAtNanos);
+            account.urgent = isUrgent;
+            queueOf(account).add(account, found);
+            awaitTurn(account);
         }
     }
 
     private void forget(int accountId) {
-        urgent.remove(accountId);
-        others.remove(accountId);
+        DistressedAccount account = distressed.find(accountId);
+        if (account != null) {
+            takers.endWait(account);
+            queueOf(account).remove(account);
+            distressed.remove(account);
+        }
     }
 
     /** In turn, so that an account that cannot be closed keeps no other waiting. Returns whether more may be due. */
@@ -188,34 +186,24 @@ public final class Liquidator {
             forget(account.id());
             return;
         }
-        if (distress.urgent() ? others.remove(account) : urgent.remove(account)) {
-            (distress.urgent() ? urgent : others).add(account, distress);
+        if (distress.urgent() != account.urgent) {
+            queueOf(account).remove(account);
+            account.urgent = distress.urgent();
+            queueOf(account).add(account, distress);
+        }
+        if (isLongBehind(nowNanos)) {
+            distress.assumeTheWorst();
         }
         int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / Math.max(1, urgent.size()));
-        account.review(isLongBehind(nowNanos) ? distress.atWorst() : distress, share, distressed(), nowNanos)
-                .forEach(this::send);
+        messagesLeft -= review.carryOut(account, distress, share, distressed.size(), nowNanos);
         awaitTurn(account);
     }
 
     private void awaitTurn(DistressedAccount account) {
-        urgent.awaitTurn(account);
-        others.awaitTurn(account);
+        queueOf(account).awaitTurn(account);
     }
 
-    private void send(Proposal proposal) {
-        int[] names = proposal.counterparties();
-        int perMessage = LiquidateEncoder.counterpartiesLength();
-        for (int first = 0; first == 0 || first < names.length; first += perMessage) {
-            liquidate
-                    .accountId(proposal.accountId())
-                    .instrumentId((short) proposal.instrumentId())
-                    .liquidationCount(proposal.liquidationCount() + first / perMessage & COUNT_BITS);
-            for (int place = 0; place < perMessage; place++) {
-                liquidate.counterparties(place, first + place < names.length ? names[first + place] : 0);
-            }
-            proposer.propose(message);
-            proposed.incrementAndGet();
-            messagesLeft--;
-        }
+    private ReviewQueue queueOf(DistressedAccount account) {
+        return account.urgent ? urgent : others;
     }
 }

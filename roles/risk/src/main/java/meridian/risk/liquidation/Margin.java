@@ -1,6 +1,6 @@
 package meridian.risk.liquidation;
 
-/** An account's exact figures. Millions are worked out in a second, so one object is used again and again. */
+/** An account's figures. Millions are worked out in a second, so one object is used again and again. */
 final class Margin {
     long equity;
     long maintenance;
@@ -17,12 +17,11 @@ final class Margin {
         return equity < (maintenance + positions + 1) / 2;
     }
 
-    Margin copy() {
-        Margin copy = new Margin();
-        copy.equity = equity;
-        copy.maintenance = maintenance;
-        copy.gross = gross;
-        copy.positions = positions;
-        return copy;
+    Margin set(long newEquity, long newMaintenance, long newGross, int newPositions) {
+        equity = newEquity;
+        maintenance = newMaintenance;
+        gross = newGross;
+        positions = newPositions;
+        return this;
     }
 }

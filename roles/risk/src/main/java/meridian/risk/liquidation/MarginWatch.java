@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import meridian.core.view.PerpetualView;
 
 /**
  * Tells when an account falls below its maintenance margin or half of that, or recovers, without working out every margin at each price.
@@ -22,19 +21,18 @@ final class MarginWatch {
     /** Accounts that are near a line are due in every pass. So the more of them there are, the longer it is to the next. */
     private static final long REST_NANOS_PER_ROW = 400;
 
-    /** The most by which rounding can change one position's profit and margin together. */
-    private static final int ROUNDING_ATOMS = 8;
     /** The rest of a distance is left for the errors of floating point. */
     private static final double TRUSTED_SHARE = 0.999;
 
     private static final double AT_ONCE = -1;
-    private static final int GROUP = 64;
+    private static final int GROUP = Long.SIZE;
     private static final int BETWEEN_PASSES = -1;
 
     private final Holdings holdings;
     private final Consumer<Distress> onDistress;
     private final IntConsumer onRecovered;
     private final Drift drift = new Drift();
+    private final Distress distress = new Distress();
     private final BitSet changed = new BitSet();
     private final BitSet distressed = new BitSet();
     private final BitSet urgent = new BitSet();
@@ -56,6 +54,10 @@ final class MarginWatch {
     private long passSeesNanos;
     private long seenNanos;
 
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     MarginWatch(Holdings holdings, Consumer<Distress> onDistress, IntConsumer onRecovered, long nowNanos) {
         this.holdings = holdings;
         this.onDistress = onDistress;
@@ -69,11 +71,8 @@ final class MarginWatch {
     }
 
     void onNews(News news) {
-        for (PerpetualView perpetual : news.perpetuals) {
-            moved |= drift.advance(holdings.perpetual(perpetual.id()), perpetual, news.timeNanos);
-            holdings.onPerpetual(perpetual);
-        }
-        news.passOn(holdings);
+        moved |= news.passPricesOn(holdings, drift);
+        news.passChangesOn(holdings);
         passIsDue = true;
         newsNanos = news.complete ? news.timeNanos : newsNanos;
     }
@@ -107,7 +106,7 @@ final class MarginWatch {
     Distress judgeNow(int accountId) {
         Margin margin = holdings.margin(accountId);
         note(accountId, margin);
-        return margin.isInDistress() ? new Distress(accountId, margin.copy()) : null;
+        return margin.isInDistress() ? distress.set(accountId, margin) : null;
     }
 
     /** The venue time of the newest state that a whole pass has gone over, or 0. */
@@ -134,11 +133,22 @@ final class MarginWatch {
     }
 
     private int judgeGroup(int group) {
+        int first = group * GROUP;
+        long due = 0;
+        for (int index = 0; index < GROUP; index++) {
+            due |= (limits[first + index] < dueBelow ? 1L : 0) << index;
+        }
+        for (long left = due; left != 0; left &= left - 1) {
+            int id = first + Long.numberOfTrailingZeros(left);
+            touched += holdings.touch(id) + holdings.touch(id, 0);
+        }
         int rows = 0;
+        for (long left = due; left != 0; left &= left - 1) {
+            rows += judge(first + Long.numberOfTrailingZeros(left));
+        }
         double lowest = Double.POSITIVE_INFINITY;
-        for (int id = group * GROUP; id < (group + 1) * GROUP; id++) {
-            rows += limits[id] < dueBelow ? judge(id) : 0;
-            lowest = Math.min(lowest, limits[id]);
+        for (int id = first; id < first + GROUP; id++) {
+            lowest = limits[id] < lowest ? limits[id] : lowest;
         }
         groupLimits[group] = lowest;
         return rows;
@@ -146,13 +156,13 @@ final class MarginWatch {
 
     /** Distress is told again only if the account has changed, or has become urgent. */
     private int judge(int accountId) {
-        Margin margin = holdings.margin(accountId);
+        Margin margin = holdings.cautiousMargin(accountId);
         int rows = 1 + margin.positions;
         boolean wasDistressed = distressed.get(accountId);
         boolean isNews = !wasDistressed || limits[accountId] < 0 || (margin.isUrgent() && !urgent.get(accountId));
         note(accountId, margin);
         if (margin.isInDistress() && isNews) {
-            onDistress.accept(new Distress(accountId, margin.copy()));
+            onDistress.accept(distress.set(accountId, margin));
         } else if (wasDistressed && !margin.isInDistress()) {
             onRecovered.accept(accountId);
         }
@@ -171,7 +181,7 @@ final class MarginWatch {
         double equity = (double) margin.equity;
         double maintenance = (double) margin.maintenance;
         double nearest = Math.min(Math.abs(equity - maintenance), Math.abs(equity - maintenance / 2));
-        double distance = Math.max(0, TRUSTED_SHARE * nearest - (double) ROUNDING_ATOMS * margin.positions);
+        double distance = Math.max(0, TRUSTED_SHARE * nearest - (double) Estimate.ROUNDING_ATOMS * margin.positions);
         return distance / (1 + distance + (double) margin.gross + maintenance);
     }
 

@@ -1,25 +1,31 @@
 package meridian.risk.liquidation;
 
 import java.util.Arrays;
-import java.util.List;
+import meridian.core.Core;
+import meridian.core.view.MarginTerms;
 import meridian.core.view.MarginVisitor;
-import meridian.core.view.PerpetualView;
 
 /** Carries what one look has read to the role's thread. It is used again and again, so that it makes no garbage. */
 final class News implements MarginVisitor {
-    private static final int WORDS = 5;
-    /** So many entries' cache misses overlap. */
-    private static final int GROUP_WORDS = 32 * WORDS;
+    // The words of a change: an account, and one of its positions unless the key is 0.
+    private static final int HEAD = 0;
+    private static final int CASH = 1;
+    private static final int KEY = 2;
+    private static final int SIZE = 3;
+    private static final int COST = 4;
+    private static final int PAID = 5;
+    private static final int WORDS = 6;
 
-    // Each entry's first word has an ID, and these marks above it.
-    private static final long OF_ACCOUNT = 1L << 32;
-    private static final long HAS_ORDERS = 1L << 33;
-    private static final long WHOLE = 1L << 34;
+    // The head has the account's ID, these marks, and in its upper half the count of liquidations.
+    private static final int HAS_ORDERS = 1 << 29;
+    private static final int WHOLE = 1 << 30;
 
-    /** Empty unless they were asked for. */
-    List<PerpetualView> perpetuals;
+    /** So many changes' cache misses overlap. */
+    private static final int GROUP_WORDS = 64 * WORDS;
 
-    /** On its way to the core it asks how deep the books are, by {@link BookSide}. An array this long would not be collected young. */
+    private static final int PERPETUAL_WORDS = 8;
+
+    /** On its way to the core it asks how deep the books are, by {@link BookSide}. */
     final long[] wanted = new long[BookSide.COUNT];
 
     boolean complete;
@@ -27,54 +33,121 @@ final class News implements MarginVisitor {
     long timeNanos;
     int accounts;
 
-    private long[] words = new long[16 * WORDS];
-    private int end;
+    private long[] changes = new long[GROUP_WORDS];
+    private int changesEnd;
+
+    private final long[] prices = new long[PERPETUAL_WORDS * Core.MAX_INSTRUMENT_ID];
+    private final MarginTerms[] terms = new MarginTerms[Core.MAX_INSTRUMENT_ID + 1];
+    private int pricesEnd;
+
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     @Override
     public void onAccount(int accountId, long cash, boolean hasOrders, long liquidationCount, boolean whole) {
-        add(accountId | OF_ACCOUNT | (hasOrders ? HAS_ORDERS : 0) | (whole ? WHOLE : 0), cash, liquidationCount, 0, 0);
+        add((liquidationCount << Integer.SIZE) | accountId | (hasOrders ? HAS_ORDERS : 0) | (whole ? WHOLE : 0), cash);
     }
 
     @Override
     public void onPosition(int instrumentId, long size, long cost, long paidFundingIndex, long exposure) {
-        add(instrumentId, size, cost, paidFundingIndex, exposure);
+        if (changes[changesEnd - WORDS + KEY] != 0) {
+            add(changes[changesEnd - WORDS + HEAD] & ~WHOLE, changes[changesEnd - WORDS + CASH]);
+        }
+        int at = changesEnd - WORDS;
+        changes[at + KEY] = Positions.key(instrumentId, exposure);
+        changes[at + SIZE] = size;
+        changes[at + COST] = cost;
+        changes[at + PAID] = paidFundingIndex;
     }
 
-    /** It is empty afterwards. */
-    void passOn(Holdings holdings) {
-        for (int at = 0, touched = 0; at < end; at += WORDS) {
-            long head = words[at];
-            if ((head & OF_ACCOUNT) != 0) {
-                touched = at < touched ? touched : readAhead(holdings, at);
-                holdings.onAccount(
-                        (int) head, words[at + 1], (head & HAS_ORDERS) != 0, words[at + 2], (head & WHOLE) != 0);
-            } else {
-                holdings.onPosition((int) head, words[at + 1], words[at + 2], words[at + 3], words[at + 4]);
+    @Override
+    @SuppressWarnings(
+            "ReferenceEquality") // Writing the same again would take the cache line from the role's processor.
+    public void onPerpetual(int id, MarginTerms itsTerms, long mark, long fundingIndex, long openInterest) {
+        if (terms[id] != itsTerms) {
+            terms[id] = itsTerms;
+        }
+        prices[pricesEnd++] = id;
+        prices[pricesEnd++] = mark;
+        prices[pricesEnd++] = fundingIndex;
+        prices[pricesEnd++] = openInterest;
+    }
+
+    @Override
+    public void onSide(int holders, boolean mayBeLiquidated, long depth) {
+        prices[pricesEnd++] = 2L * holders + (mayBeLiquidated ? 1 : 0);
+        prices[pricesEnd++] = depth;
+    }
+
+    /** 0 unless their prices were asked for. */
+    int perpetuals() {
+        return pricesEnd / PERPETUAL_WORDS;
+    }
+
+    void clear() {
+        changesEnd = pricesEnd = 0;
+    }
+
+    /** Returns whether anything has moved. */
+    boolean passPricesOn(Holdings holdings, Drift drift) {
+        boolean moved = false;
+        for (int at = 0; at < pricesEnd; ) {
+            int id = (int) prices[at++];
+            long mark = prices[at++];
+            long fundingIndex = prices[at++];
+            moved |= drift.advance(id, Drift.move(holdings.perpetual(id), terms[id], mark, fundingIndex), timeNanos);
+            Perpetual perpetual = holdings.onPerpetual(id, terms[id], mark, fundingIndex, prices[at++]);
+            for (int sign = 1; sign >= -1; sign -= 2) {
+                Perpetual.Side side = perpetual.side(sign);
+                side.holders = (int) (prices[at] / 2);
+                side.mayBeLiquidated = prices[at++] % 2 != 0;
+                side.depth = prices[at++];
             }
         }
-        end = 0;
+        return moved;
     }
 
-    /** Only between accounts. Returns how far it has got. */
-    private int readAhead(Holdings holdings, int from) {
-        int to = Math.min(end, from + GROUP_WORDS);
+    void passChangesOn(Holdings holdings) {
+        for (int at = 0; at < changesEnd; at += WORDS) {
+            if (at % GROUP_WORDS == 0) {
+                readAhead(holdings, at, Math.min(changesEnd, at + GROUP_WORDS));
+            }
+            long head = changes[at + HEAD];
+            holdings.onAccount(
+                    accountId(at),
+                    changes[at + CASH],
+                    (head & HAS_ORDERS) != 0,
+                    head >>> Integer.SIZE,
+                    (head & WHOLE) != 0);
+            if (changes[at + KEY] != 0) {
+                holdings.onPosition(changes[at + KEY], changes[at + SIZE], changes[at + COST], changes[at + PAID]);
+            }
+        }
+    }
+
+    private void readAhead(Holdings holdings, int from, int to) {
+        long sum = 0;
         for (int at = from; at < to; at += WORDS) {
-            if ((words[at] & OF_ACCOUNT) != 0) {
-                holdings.touch((int) words[at]);
-            }
+            sum += holdings.touch(accountId(at));
         }
-        return to;
+        for (int at = from; at < to; at += WORDS) {
+            sum += holdings.touch(accountId(at), Positions.instrumentIdOf(changes[at + KEY]));
+        }
+        touched = sum;
     }
 
-    private void add(long head, long first, long second, long third, long fourth) {
-        if (end == words.length) {
-            words = Arrays.copyOf(words, 2 * end);
+    private int accountId(int at) {
+        return (int) changes[at + HEAD] & (HAS_ORDERS - 1);
+    }
+
+    private void add(long head, long cash) {
+        if (changesEnd == changes.length) {
+            changes = Arrays.copyOf(changes, 2 * changesEnd);
         }
-        words[end] = head;
-        words[end + 1] = first;
-        words[end + 2] = second;
-        words[end + 3] = third;
-        words[end + 4] = fourth;
-        end += WORDS;
+        changes[changesEnd + HEAD] = head;
+        changes[changesEnd + CASH] = cash;
+        changes[changesEnd + KEY] = 0;
+        changesEnd += WORDS;
     }
 }

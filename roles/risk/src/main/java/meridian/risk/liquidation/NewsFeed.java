@@ -2,7 +2,6 @@ package meridian.risk.liquidation;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import meridian.core.Core;
@@ -67,9 +66,10 @@ final class NewsFeed {
         }
         News news = filling;
         filling = empty;
+        if (withPrices) {
+            reader.readPerpetuals((id, sign) -> empty.wanted[BookSide.index(id, sign)]);
+        }
         news.complete = reader.passTo(empty, UNHEARD_PER_LOOK);
-        news.perpetuals =
-                withPrices ? reader.perpetuals((id, sign) -> empty.wanted[BookSide.index(id, sign)]) : List.of();
         news.sequence = core.sequence();
         news.timeNanos = core.timeNanos();
         news.accounts = core.accounts();
@@ -84,6 +84,7 @@ final class NewsFeed {
             pricedSequence = news.sequence;
         }
         listener.accept(news);
+        news.clear();
         spares.push(news);
     }
 }

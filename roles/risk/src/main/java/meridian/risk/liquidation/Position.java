@@ -1,21 +1,19 @@
 package meridian.risk.liquidation;
 
-import meridian.core.view.PerpetualView;
-
 /** A position of the account under review. It is used again for the next. */
 final class Position {
-    private PerpetualView perpetual;
+    private Perpetual perpetual;
     private long size;
     private long value;
 
-    Position set(PerpetualView on, long newSize) {
+    Position set(Perpetual on, long newSize) {
         perpetual = on;
         size = newSize;
         value = Math.max(1, on.value(Math.abs(newSize)));
         return this;
     }
 
-    PerpetualView perpetual() {
+    Perpetual perpetual() {
         return perpetual;
     }
 
@@ -32,7 +30,7 @@ final class Position {
         return value;
     }
 
-    PerpetualView.Side side() {
+    Perpetual.Side side() {
         return perpetual.side(size);
     }
 }

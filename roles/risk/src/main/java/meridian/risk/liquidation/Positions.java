@@ -1,96 +1,126 @@
 package meridian.risk.liquidation;
 
 import java.util.Arrays;
-import org.agrona.concurrent.UnsafeBuffer;
+import meridian.core.Core;
 
 /**
- * Every account's positions, and a cursor over those of one account, which are in no order. An account's block begins with
- * the IDs of its perpetuals, so that finding a position reads few cache lines.
+ * Every account's positions, and a cursor over those of one account. Each account has a hash table of its own, so that changing
+ * a position reads one cache line however many it has. An empty slot reads as no position on instrument 0.
  */
 final class Positions {
-    private static final int SIZE = 0;
-    private static final int COST = 8;
-    private static final int PAID = 16;
-    private static final int EXPOSURE = 24;
-    private static final int ROW_BYTES = 32;
+    /** The exposure, above the instrument's ID. */
+    private static final int KEY = 0;
+
+    private static final int SIZE = 1;
+    private static final int COST = 2;
+    private static final int PAID = 3;
+    private static final int WORDS = 4;
+
+    private static final int ID_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(Core.MAX_INSTRUMENT_ID);
+    private static final int GOLDEN_RATIO = 0x9E37_79B9;
 
     private static final int COUNT_SHIFT = 32;
-    private static final int BITS_SHIFT = 48;
-    private static final int COUNT_ONES = 0xFFFF;
+    private static final int SLOTS_SHIFT = 48;
 
-    private final Blocks blocks = new Blocks(Short.BYTES + ROW_BYTES);
-    /** By account: its block, how many positions that has, and the logarithm of its capacity. It is 0 if there are none. */
+    private final Blocks blocks = new Blocks(WORDS);
+    /** By account: its block, and how many positions and slots that has. It is 0 if there are none. */
     private long[] places = new long[0];
 
     private int accountId;
     private int count;
-    private UnsafeBuffer chunk;
-    private int ids;
-    private int rows;
+    private int slots;
+    private long[] chunk;
+    private int start;
 
-    /** Returns how many it has. */
+    static long key(int instrumentId, long exposure) {
+        return (exposure << ID_BITS) | instrumentId;
+    }
+
+    static int instrumentIdOf(long key) {
+        return (int) key & ((1 << ID_BITS) - 1);
+    }
+
+    /** Returns how many slots it has. */
     int moveTo(int account) {
         accountId = account;
         long place = account < places.length ? places[account] : 0;
-        count = (int) (place >>> COUNT_SHIFT) & COUNT_ONES;
-        if (place != 0) {
-            chunk = blocks.chunk((int) place);
-            ids = blocks.offset((int) place);
-            rows = ids + (Short.BYTES << bits(place));
-        }
+        count = (short) (place >>> COUNT_SHIFT);
+        slots = (int) (place >>> SLOTS_SHIFT);
+        chunk = blocks.chunk((int) place);
+        start = blocks.firstWord((int) place);
+        return slots;
+    }
+
+    int count() {
         return count;
     }
 
+    /** Leaves the cursor where it is, like {@link #touch}. */
+    boolean hasAny(int account) {
+        return account < places.length && places[account] != 0;
+    }
+
+    /** Starts to bring the account's entry into the cache, and returns nothing of use. */
+    long touch(int account) {
+        return account < places.length ? places[account] : 0;
+    }
+
+    /** Likewise for where its position would be. That of instrument 0 is the first slot. */
+    long touch(int account, int instrumentId) {
+        long place = touch(account);
+        int word = blocks.firstWord((int) place) + WORDS * home(instrumentId, (int) (place >>> SLOTS_SHIFT));
+        return place == 0 ? 0 : blocks.chunk((int) place)[word];
+    }
+
     /** Is -1 if there is none. */
-    int indexOf(int instrumentId) {
-        int index = count - 1;
-        while (index >= 0 && instrumentId(index) != instrumentId) {
-            index--;
+    int slotOf(int instrumentId) {
+        int slot = home(instrumentId, slots);
+        for (int left = slots; left > 0 && instrumentId(slot) != 0; left--, slot = after(slot)) {
+            if (instrumentId(slot) == instrumentId) {
+                return slot;
+            }
         }
-        return index;
+        return -1;
     }
 
-    int instrumentId(int index) {
-        return chunk.getShort(ids + index * Short.BYTES);
+    int instrumentId(int slot) {
+        return instrumentIdOf(chunk[start + slot * WORDS + KEY]);
     }
 
-    long size(int index) {
-        return chunk.getLong(rows + index * ROW_BYTES + SIZE);
+    long size(int slot) {
+        return chunk[start + slot * WORDS + SIZE];
     }
 
-    long cost(int index) {
-        return chunk.getLong(rows + index * ROW_BYTES + COST);
+    long cost(int slot) {
+        return chunk[start + slot * WORDS + COST];
     }
 
-    long paidFundingIndex(int index) {
-        return chunk.getLong(rows + index * ROW_BYTES + PAID);
+    long paidFundingIndex(int slot) {
+        return chunk[start + slot * WORDS + PAID];
     }
 
-    long exposure(int index) {
-        return chunk.getLong(rows + index * ROW_BYTES + EXPOSURE);
+    long exposure(int slot) {
+        return chunk[start + slot * WORDS + KEY] >>> ID_BITS;
     }
 
-    void put(int instrumentId, long size, long cost, long paidFundingIndex, long exposure) {
-        int index = indexOf(instrumentId);
-        if (index < 0) {
-            index = count;
+    /** A {@link #key} with no exposure removes the position. */
+    void put(long key, long size, long cost, long paidFundingIndex) {
+        int slot = slotOf(instrumentIdOf(key));
+        if (key >>> ID_BITS == 0) {
+            if (slot >= 0) {
+                remove(slot);
+            }
+            return;
+        }
+        if (slot < 0) {
             resize(count + 1);
-            chunk.putShort(ids + index * Short.BYTES, (short) instrumentId);
+            slot = emptySlotFor(instrumentIdOf(key));
         }
-        int row = rows + index * ROW_BYTES;
-        chunk.putLong(row + SIZE, size);
-        chunk.putLong(row + COST, cost);
-        chunk.putLong(row + PAID, paidFundingIndex);
-        chunk.putLong(row + EXPOSURE, exposure);
-    }
-
-    void remove(int instrumentId) {
-        int index = indexOf(instrumentId);
-        if (index >= 0) {
-            chunk.putShort(ids + index * Short.BYTES, (short) instrumentId(count - 1));
-            chunk.putBytes(rows + index * ROW_BYTES, chunk, rows + (count - 1) * ROW_BYTES, ROW_BYTES);
-            resize(count - 1);
-        }
+        int row = start + slot * WORDS;
+        chunk[row + KEY] = key;
+        chunk[row + SIZE] = size;
+        chunk[row + COST] = cost;
+        chunk[row + PAID] = paidFundingIndex;
     }
 
     void clear() {
@@ -99,38 +129,80 @@ final class Positions {
         }
     }
 
-    /** They move to another block when this one is full, or three quarters empty. */
+    /** Those that were placed beyond it move up, so that no search stops short of them. */
+    private void remove(int slot) {
+        int gap = slot;
+        empty(gap, 1);
+        for (int next = after(gap); instrumentId(next) != 0; next = after(next)) {
+            if (((next - home(instrumentId(next), slots)) & (slots - 1)) >= ((next - gap) & (slots - 1))) {
+                System.arraycopy(chunk, start + next * WORDS, chunk, start + gap * WORDS, WORDS);
+                gap = next;
+                empty(gap, 1);
+            }
+        }
+        resize(count - 1);
+    }
+
+    /** They move to another block when this one is over three quarters full, or seven eighths empty. */
     private void resize(int newCount) {
         if (accountId >= places.length) {
             places = Arrays.copyOf(places, 2 * Integer.highestOneBit(accountId));
         }
-        long old = places[accountId];
-        int capacity = old == 0 ? 0 : 1 << bits(old);
-        int block = (int) old;
-        int bits = bits(old);
-        if (newCount > capacity || 4 * newCount <= capacity) {
-            if (newCount > 0) {
-                bits = Integer.SIZE - Integer.numberOfLeadingZeros(newCount - 1);
-                block = blocks.take(bits);
-                copyTo(block, bits, Math.min(count, newCount));
-            }
-            if (old != 0) {
-                blocks.give((int) old, bits(old));
-            }
+        if (fit(newCount, slots) && 8 * newCount > slots) {
+            places[accountId] += (long) (newCount - count) << COUNT_SHIFT;
+            count = newCount;
+            return;
         }
-        places[accountId] = newCount == 0 ? 0 : block | ((long) newCount << COUNT_SHIFT) | ((long) bits << BITS_SHIFT);
-        moveTo(accountId);
-    }
-
-    private void copyTo(int block, int bits, int kept) {
-        if (kept > 0) {
-            int start = blocks.offset(block);
-            blocks.chunk(block).putBytes(start, chunk, ids, kept * Short.BYTES);
-            blocks.chunk(block).putBytes(start + (Short.BYTES << bits), chunk, rows, kept * ROW_BYTES);
+        int oldBlock = (int) places[accountId];
+        int oldSlots = slots;
+        places[accountId] = newCount == 0 ? 0 : newPlace(newCount);
+        if (moveTo(accountId) > 0) {
+            empty(0, slots);
+            copyFrom(blocks.chunk(oldBlock), blocks.firstWord(oldBlock), oldSlots);
+        }
+        if (oldSlots > 0) {
+            blocks.give(oldBlock, Integer.numberOfTrailingZeros(oldSlots));
         }
     }
 
-    private static int bits(long place) {
-        return (int) (place >>> BITS_SHIFT);
+    private long newPlace(int positions) {
+        int bits = 0;
+        while (!fit(positions, 1 << bits)) {
+            bits++;
+        }
+        return blocks.take(bits) | ((long) positions << COUNT_SHIFT) | (1L << (bits + SLOTS_SHIFT));
+    }
+
+    private void copyFrom(long[] oldChunk, int oldStart, int oldSlots) {
+        for (int row = oldStart; row < oldStart + oldSlots * WORDS; row += WORDS) {
+            if (oldChunk[row + KEY] != 0) {
+                int slot = emptySlotFor(instrumentIdOf(oldChunk[row + KEY]));
+                System.arraycopy(oldChunk, row, chunk, start + slot * WORDS, WORDS);
+            }
+        }
+    }
+
+    private int emptySlotFor(int instrumentId) {
+        int slot = home(instrumentId, slots);
+        while (instrumentId(slot) != 0) {
+            slot = after(slot);
+        }
+        return slot;
+    }
+
+    private void empty(int firstSlot, int number) {
+        Arrays.fill(chunk, start + firstSlot * WORDS, start + (firstSlot + number) * WORDS, 0);
+    }
+
+    private int after(int slot) {
+        return (slot + 1) & (slots - 1);
+    }
+
+    private static boolean fit(int positions, int slots) {
+        return positions <= slots - slots / 4;
+    }
+
+    private static int home(int instrumentId, int slots) {
+        return (int) ((Integer.toUnsignedLong(instrumentId * GOLDEN_RATIO) * slots) >>> Integer.SIZE);
     }
 }

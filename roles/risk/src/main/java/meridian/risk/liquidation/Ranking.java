@@ -1,11 +1,12 @@
 package meridian.risk.liquidation;
 
+import java.util.Arrays;
 import meridian.protocol.sbe.LiquidateEncoder;
 import org.agrona.collections.IntArrayList;
 
 /**
  * The holders of one side of a perpetual, most profitable and most leveraged first. It remembers how much of each position it has
- * handed out, so that proposals which are on their way together do not all name the same few.
+ * handed out, so that proposals which are on their way together do not all name the same few. Few are ever named, so they are sorted only as they are wanted.
  */
 final class Ranking {
     static final int NAMES_PER_MESSAGE = LiquidateEncoder.counterpartiesLength();
@@ -17,48 +18,38 @@ final class Ranking {
 
     private final BookSide side;
     private final Holdings holdings;
+    private PairHeap unplaced = new PairHeap();
     // By place in the order of score.
     private int[] accountIds = new int[0];
     private long[] left = new long[0];
     private int[] namedIn = new int[0];
-    /** Those places, the largest holder first. */
-    private int[] bySize = new int[0];
+    /** Those places, the largest holder first. It is empty until it is needed. */
+    private final IntArrayList bySize = new IntArrayList();
 
     private int holders;
+    private int placed;
     // In each order, none before this has anything left.
     private int firstByScore;
     private int firstBySize;
+
     private int takes;
+    /** By the one in hand. */
+    private long handedOut;
 
     Ranking(BookSide side, Holdings holdings) {
         this.side = side;
         this.holdings = holdings;
     }
 
-    /** Begins again with so many holders, each of whom must then be {@link #place}d. It keeps its arrays if they are long enough. */
-    void restart(int newHolders) {
-        if (newHolders > accountIds.length) {
-            int length = newHolders + newHolders / 4;
-            accountIds = new int[length];
-            left = new long[length];
-            namedIn = new int[length];
-            bySize = new int[length];
-        }
-        holders = newHolders;
-        firstByScore = firstBySize = 0;
-    }
-
-    void place(int place, int accountId, long size) {
-        accountIds[place] = accountId;
-        left[place] = size;
-    }
-
-    void placeBySize(int rank, int place) {
-        bySize[rank] = place;
-    }
-
-    int holders() {
-        return holders;
+    /** Begins again with those that {@link ScoredHolders} has gathered, and gives an empty heap in exchange. */
+    PairHeap restart(PairHeap scored) {
+        PairHeap old = unplaced;
+        old.clear();
+        unplaced = scored;
+        holders = scored.size();
+        placed = firstByScore = firstBySize = 0;
+        bySize.clear();
+        return old;
     }
 
     /** Return times leverage. A loss is divided by leverage instead, so that more leverage always ranks earlier. */
@@ -66,72 +57,91 @@ final class Ranking {
         if (equity <= 0) {
             return Double.NEGATIVE_INFINITY;
         }
-        double gain = profit / Math.max(1, cost);
-        double leverage = gross / equity;
-        return gain >= 0 ? gain * leverage : gain / leverage;
+        double paid = cost < 1 ? 1 : cost;
+        return profit >= 0 ? profit * gross / (paid * equity) : profit * equity / (paid * gross);
     }
 
     /** Whether all that its holders had has been handed out, or has moved to accounts that it does not know. */
     boolean isSpent() {
-        while (firstBySize < holders && left[bySize[firstBySize]] == 0) {
-            firstBySize++;
+        while (firstByScore < placed && left[firstByScore] == 0) {
+            firstByScore++;
         }
-        return firstBySize == holders;
+        return firstByScore == holders;
     }
 
     /**
-     * The first in the queue against a position of this size, by what they hold now: enough to close the least quantity, and more
+     * Names the first in the queue against a position of this size, by what they hold now: enough to close the least quantity, and more
      * to fill the last message. The most that the core would close is handed out.
      *
      * @param fillInOrder if not, the rest of the last message is left free
+     * @param names must be empty
      */
-    int[] take(long size, long least, long most, boolean fillInOrder) {
-        while (firstByScore < holders && left[firstByScore] == 0) {
-            firstByScore++;
+    void take(long size, long least, long most, boolean fillInOrder, IntArrayList names) {
+        if (isSpent()) {
+            return;
         }
-        Names names = new Names(least, most, fillInOrder);
+        takes++;
+        handedOut = 0;
         int end = Math.min(holders, firstByScore + MOST_PASSED_OVER);
-        for (int place = firstByScore; place < end && !names.areEnough(); place++) {
-            names.offer(place, size / SMALLEST_SHARE);
-        }
-        end = Math.min(holders, firstBySize + MOST_PASSED_OVER);
-        for (int rank = firstBySize; rank < end && !names.areEnough(); rank++) {
-            names.offer(bySize[rank], 0);
-        }
-        return names.ids.toIntArray();
-    }
-
-    private final class Names {
-        private final IntArrayList ids = new IntArrayList();
-        private final int take = ++takes;
-        private final long least;
-        private final long most;
-        private final boolean fillInOrder;
-        private long handedOut;
-
-        Names(long least, long most, boolean fillInOrder) {
-            this.fillInOrder = fillInOrder;
-            this.least = least;
-            this.most = Math.max(least, most);
-        }
-
-        boolean areEnough() {
-            return ids.size() == MOST_NAMES
-                    || !ids.isEmpty() && (!fillInOrder || ids.size() % NAMES_PER_MESSAGE == 0) && handedOut >= least;
-        }
-
-        void offer(int place, long tooLittle) {
-            if (left[place] <= tooLittle || namedIn[place] == take) {
+        for (int place = firstByScore; place < end; place++) {
+            placeThrough(place);
+            offer(place, size / SMALLEST_SHARE, Math.max(least, most), names);
+            if (areEnough(names, least, fillInOrder)) {
                 return;
             }
-            left[place] = Math.min(left[place], side.heldBy(holdings, accountIds[place]));
-            if (left[place] > tooLittle) {
-                long quantity = Math.min(left[place], most - handedOut);
-                left[place] -= quantity;
-                handedOut += quantity;
-                namedIn[place] = take;
-                ids.addInt(accountIds[place]);
+        }
+        sortBySize();
+        end = Math.min(holders, firstBySize + MOST_PASSED_OVER);
+        for (int rank = firstBySize; rank < end && !areEnough(names, least, fillInOrder); rank++) {
+            offer(bySize.getInt(rank), 0, Math.max(least, most), names);
+        }
+    }
+
+    private boolean areEnough(IntArrayList names, long least, boolean fillInOrder) {
+        boolean mayEnd = !names.isEmpty() && (!fillInOrder || names.size() % NAMES_PER_MESSAGE == 0);
+        return names.size() == MOST_NAMES || (mayEnd && handedOut >= least);
+    }
+
+    private void offer(int place, long tooLittle, long most, IntArrayList names) {
+        if (left[place] <= tooLittle || namedIn[place] == takes) {
+            return;
+        }
+        left[place] = Math.min(left[place], side.heldBy(holdings, accountIds[place]));
+        if (left[place] > tooLittle) {
+            long quantity = Math.min(left[place], most - handedOut);
+            left[place] -= quantity;
+            handedOut += quantity;
+            namedIn[place] = takes;
+            names.addInt(accountIds[place]);
+        }
+    }
+
+    private void placeThrough(int place) {
+        if (place >= left.length) {
+            int length = Math.max(place + 1, 2 * left.length + NAMES_PER_MESSAGE);
+            accountIds = Arrays.copyOf(accountIds, length);
+            left = Arrays.copyOf(left, length);
+            namedIn = Arrays.copyOf(namedIn, length);
+        }
+        for (; placed <= place; placed++) {
+            accountIds[placed] = ScoredHolders.accountIdOf(unplaced.firstKey());
+            left[placed] = unplaced.removeFirst();
+        }
+    }
+
+    private void sortBySize() {
+        if (bySize.isEmpty()) {
+            placeThrough(holders - 1);
+            PairHeap largestFirst = unplaced; // It is empty now, and large enough.
+            for (int place = 0; place < holders; place++) {
+                largestFirst.add(-left[place], place);
             }
+            while (!largestFirst.isEmpty()) {
+                bySize.addInt((int) largestFirst.removeFirst());
+            }
+        }
+        while (firstBySize < holders && left[bySize.getInt(firstBySize)] == 0) {
+            firstBySize++;
         }
     }
 }

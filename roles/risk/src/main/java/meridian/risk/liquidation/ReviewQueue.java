@@ -1,11 +1,6 @@
 package meridian.risk.liquidation;
 
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.stream.Stream;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Accounts to liquidate, in classes by size that take turns. One large account can cost the fund more than thousands of small
@@ -15,103 +10,67 @@ final class ReviewQueue {
     /** Each class is for margins four times those of the last. */
     private static final int CLASSES = Long.SIZE / 2;
 
-    private static final Comparator<Place> SOONEST_DUE = (one, other) -> Long.signum(one.dueAtNanos - other.dueAtNanos);
+    private final DistressedAccounts accounts;
+    /** By when they are due. A place that has been given up stays until then, and is dropped. */
+    private final PairHeap[] classes =
+            Stream.generate(PairHeap::new).limit(CLASSES).toArray(PairHeap[]::new);
 
-    /** A place that has been given up stays until it is due, and is then dropped. */
-    private final List<Queue<Place>> classes = Stream.<Queue<Place>>generate(() -> new PriorityQueue<>(SOONEST_DUE))
-            .limit(CLASSES)
-            .toList();
-
-    private final Int2ObjectHashMap<Place> places = new Int2ObjectHashMap<>();
+    private int size;
     private int turn;
 
-    /** It is used again after its turn. A new one for each review would be alive at the next collection, which stops the core to copy it. */
-    private static final class Place {
-        final DistressedAccount account;
-        final int sizeClass;
-        long dueAtNanos;
-        boolean queued;
-
-        Place(DistressedAccount account, int sizeClass) {
-            this.account = account;
-            this.sizeClass = sizeClass;
-        }
+    ReviewQueue(DistressedAccounts accounts) {
+        this.accounts = accounts;
     }
 
-    /** Null if it is not here. */
-    DistressedAccount find(int accountId) {
-        Place place = places.get(accountId);
-        return place == null ? null : place.account;
+    /** Whether the account waits in too low a class, because it has grown since it was added. */
+    static boolean hasGrown(DistressedAccount account, Distress distress) {
+        return account.sizeClass < classOf(distress);
     }
 
-    boolean holds(DistressedAccount account) {
-        Place place = places.get(account.id());
-        return place != null && place.account == account;
-    }
-
-    /** Whether the account is missing, or waits in too low a class because it has grown since it was added. */
-    boolean lacks(Distress distress) {
-        Place place = places.get(distress.accountId());
-        return place == null || place.sizeClass < classOf(distress);
-    }
-
-    /** It replaces any earlier entry for the same account. */
+    /** It has no place until {@link #awaitTurn}. */
     void add(DistressedAccount account, Distress distress) {
-        places.put(account.id(), new Place(account, classOf(distress)));
-        awaitTurn(account);
+        account.sizeClass = classOf(distress);
+        size++;
     }
 
-    /** For the end of a review or of a rest. It does nothing unless the account belongs here. */
+    void remove(DistressedAccount account) {
+        account.turn++;
+        size--;
+    }
+
+    /** For the end of a review or of a rest. */
     void awaitTurn(DistressedAccount account) {
-        Place place = places.get(account.id());
-        if (place != null && place.account == account) {
-            if (place.queued) {
-                place = new Place(account, place.sizeClass);
-                places.put(account.id(), place);
-            }
-            place.dueAtNanos = account.dueAtNanos();
-            place.queued = true;
-            classes.get(place.sizeClass).add(place);
-        }
+        account.turn++;
+        classes[account.sizeClass].add(account.dueAtNanos(), placeOf(account));
     }
 
     /** Null if none is due. It is not given again before {@link #awaitTurn}. */
     DistressedAccount nextDue(long nowNanos) {
         DistressedAccount account = null;
         for (int tried = 0; account == null && tried < CLASSES; tried++) {
-            account = firstDue(turn, nowNanos);
+            account = firstDue(classes[turn], nowNanos);
             turn = (turn + 1) % CLASSES;
         }
         return account;
     }
 
-    /** Returns false if it was not here, or a newer entry has taken its place. */
-    boolean remove(DistressedAccount account) {
-        boolean here = holds(account);
-        if (here) {
-            remove(account.id());
-        }
-        return here;
-    }
-
-    void remove(int accountId) {
-        places.remove(accountId);
-    }
-
     int size() {
-        return places.size();
+        return size;
     }
 
-    private DistressedAccount firstDue(int sizeClass, long nowNanos) {
-        Queue<Place> waiting = classes.get(sizeClass);
-        while (!waiting.isEmpty() && nowNanos - waiting.element().dueAtNanos >= 0) {
-            Place place = waiting.remove();
-            place.queued = false;
-            if (places.get(place.account.id()) == place) {
-                return place.account;
+    private DistressedAccount firstDue(PairHeap waiting, long nowNanos) {
+        while (!waiting.isEmpty() && nowNanos - waiting.firstKey() >= 0) {
+            long place = waiting.removeFirst();
+            DistressedAccount account = accounts.inSlot((int) place);
+            if (placeOf(account) == place) {
+                return account;
             }
         }
         return null;
+    }
+
+    private static long placeOf(DistressedAccount account) {
+        return ((long) account.turn << Integer.SIZE) | account.slot;
     }
 
     private static int classOf(Distress distress) {

@@ -1,0 +1,48 @@
+package meridian.risk.liquidation;
+
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.protocol.sbe.LiquidateEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Writes proposals. One with more counterparties than a message holds is sent as several, whose counts follow each other. */
+final class Proposals {
+    private static final long COUNT_BITS = 0xFFFF_FFFFL;
+
+    private final Proposer proposer;
+    private final AtomicLong sent;
+    private final IntArrayList nobody = new IntArrayList();
+    private final UnsafeBuffer message =
+            new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
+    private final LiquidateEncoder liquidate =
+            new LiquidateEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
+
+    /** @param sent counts the messages */
+    Proposals(Proposer proposer, AtomicLong sent) {
+        this.proposer = proposer;
+        this.sent = sent;
+    }
+
+    /** On no book. */
+    void send(int accountId, long liquidationCount) {
+        send(accountId, 0, liquidationCount, nobody);
+    }
+
+    /** Returns how many messages it took. */
+    int send(int accountId, int instrumentId, long liquidationCount, IntArrayList names) {
+        int messages = 0;
+        for (int first = 0; first == 0 || first < names.size(); first += Ranking.NAMES_PER_MESSAGE) {
+            liquidate
+                    .accountId(accountId)
+                    .instrumentId((short) instrumentId)
+                    .liquidationCount((liquidationCount + messages++) & COUNT_BITS);
+            for (int place = 0; place < Ranking.NAMES_PER_MESSAGE; place++) {
+                liquidate.counterparties(place, first + place < names.size() ? names.getInt(first + place) : 0);
+            }
+            proposer.propose(message);
+        }
+        sent.addAndGet(messages);
+        return messages;
+    }
+}
