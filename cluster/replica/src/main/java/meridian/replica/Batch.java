@@ -7,6 +7,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.replica.lineage.Stamp;
+import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongArrayList;
@@ -28,7 +29,7 @@ final class Batch {
 
     final LongArrayList markers = new LongArrayList();
 
-    /** The digest and the timeline of each record, where the archive may want to end a chunk at any of them. */
+    /** For each block, its last record here, its digest and its timeline. An archive may want to end a chunk at any record. */
     private final LongArrayList stamps = new LongArrayList();
 
     /** Each has its length before it. */
@@ -38,14 +39,27 @@ final class Batch {
     private int warningsEnd;
     private int nextWarning;
 
-    void addStamp(long digest, long timelineId) {
-        stamps.addLong(digest);
-        stamps.addLong(timelineId);
+    /** For its records, which follow that one. */
+    void addStamps(long afterSequence, StreamTail tail) {
+        for (long known = afterSequence; known < last.sequence(); ) {
+            long digest = tail.digestAt(++known);
+            long timelineId = tail.timelineAt(known);
+            for (long step = HandOver.RECORDS_PER_SLOT; step > 0; step /= 2) {
+                long further = Math.min(known + step, last.sequence());
+                known = tail.digestAt(further) == digest && tail.timelineAt(further) == timelineId ? further : known;
+            }
+            stamps.addLong(known);
+            stamps.addLong(digest);
+            stamps.addLong(timelineId);
+        }
     }
 
     Stamp stampAt(long sequence) {
-        int at = stamps.size() - 2 * Math.toIntExact(last.sequence() - sequence + 1);
-        return new Stamp(sequence, stamps.getLong(at), stamps.getLong(at + 1));
+        int at = 0;
+        while (stamps.getLong(at) < sequence) {
+            at += 3;
+        }
+        return new Stamp(sequence, stamps.getLong(at + 1), stamps.getLong(at + 2));
     }
 
     void addWarning(Channel channel, DirectBuffer message, int offset, int length) {

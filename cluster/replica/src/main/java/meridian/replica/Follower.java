@@ -60,6 +60,7 @@ final class Follower implements RecordHandler {
 
     private long decidedNanos;
     private long runningSeconds;
+    private long handedOver;
     private long bytesHandedOver;
     private int markerProposer;
     private long lastOwnProceed;
@@ -107,7 +108,7 @@ final class Follower implements RecordHandler {
         standing.setTimelines(core.control().timelines());
         certifier = new Certifier(publishing.chains(), core.control().witnesses());
         bytesHandedOver = core.transcribedBytes();
-        decided = core.sequence();
+        handedOver = decided = core.sequence();
         decidedNanos = core.timeNanos();
     }
 
@@ -169,6 +170,10 @@ final class Follower implements RecordHandler {
         batch.last = decided == start.sequence()
                 ? start
                 : new Stamp(decided, tail.digestAt(decided), tail.timelineAt(decided));
+        if (output.isArchived()) {
+            batch.addStamps(handedOver, tail);
+        }
+        handedOver = decided;
         batch.timeNanos = decidedNanos;
         batch.runningSeconds = runningSeconds;
         batch.summary = summary;
@@ -214,9 +219,6 @@ final class Follower implements RecordHandler {
         }
         decided = sequence;
         decidedNanos = timeNanos;
-        if (output.isArchived()) {
-            batch.addStamp(tail.digestAt(sequence), tail.timelineAt(sequence));
-        }
         afterRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
     }
 

@@ -85,7 +85,7 @@ public final class Balances extends AccountTable {
     }
 
     /** Likewise. */
-    int marginRow(int account) {
+    public int marginRow(int account) {
         int row = marginRows.getInt(account);
         return row != NONE ? row : locate(account, Assets.MARGIN_ASSET);
     }

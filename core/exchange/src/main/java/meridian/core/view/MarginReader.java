@@ -21,6 +21,7 @@ import meridian.protocol.sbe.DiskLevel;
  */
 public final class MarginReader {
     private static final int MOST_PER_VISITOR = 65_536;
+    private static final int MOST_FETCHED = 256;
     private static final int FINISHED = Integer.MAX_VALUE;
 
     private static final int MOST_PRICES_COUNTED = 128;
@@ -38,6 +39,7 @@ public final class MarginReader {
     private final Order order;
     private final MarginTerms[] terms = new MarginTerms[ExchangeView.MAX_INSTRUMENT_ID + 1];
     private final int[] amendmentsSeen = new int[terms.length];
+    private final Numbers cashRows = new Numbers(MOST_FETCHED);
     private MarginVisitor visitor;
     /** How many more changes that visitor may be given. */
     private int room = MOST_PER_VISITOR;
@@ -134,6 +136,7 @@ public final class MarginReader {
         }
         long end = Math.min(touched.count(), nextChange + room);
         room -= (int) (end - nextChange);
+        fetchCash(Math.min(end, nextChange + MOST_FETCHED));
         int lastAccount = 0;
         int lastPerpetual = 0;
         for (; nextChange < end; nextChange++) {
@@ -150,6 +153,15 @@ public final class MarginReader {
                 lastPerpetual = perpetual;
             }
         }
+    }
+
+    /** A spot order seldom reads its account's cash. Fetched together, the waits for those rows overlap. */
+    private void fetchCash(long end) {
+        cashRows.clear();
+        for (long change = nextChange; change < end; change++) {
+            cashRows.add(state.balances.marginRow(touched.account(change)));
+        }
+        state.balances.touch(cashRows);
     }
 
     /** One that is opened later has nothing until it is touched. */

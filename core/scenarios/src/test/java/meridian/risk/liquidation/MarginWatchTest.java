@@ -25,6 +25,7 @@ import org.agrona.collections.IntArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds what the role works out from its own copy against a plain scan of the core, over generated histories. */
 class MarginWatchTest implements Proposer {
@@ -142,6 +143,21 @@ class MarginWatchTest implements Proposer {
         venue.order(venue.open(1, 110_000), 1, Side.Buy, 10_000, Crowd.PRICE);
 
         expectFoundAtOnce(step -> venue.send.index(1, Crowd.PRICE + step));
+    }
+
+    /** Neither its purchases nor the fall would use up its distance by themselves. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40, 400, 3_000})
+    void soDoesAFallInWhichARichAccountKeepsBuying(int lots) {
+        Crowd venue = crowd();
+        int buyer = venue.open(1, 110_000);
+        int seller = venue.open(2, 100_000_000);
+
+        expectFoundAtOnce(step -> {
+            long price = Math.max(1, Crowd.PRICE - (long) step * lots / 1_000);
+            venue.send.index(1, price);
+            venue.trade(buyer, seller, 1, lots, price);
+        });
     }
 
     private Crowd crowd() {

@@ -28,6 +28,10 @@ final class Estimate {
     /** None of those is further from the exact figure, unless the account has a position that has no price yet. */
     double error;
 
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     Estimate() {
         Arrays.fill(tierQuantities, Long.MAX_VALUE);
     }
@@ -45,6 +49,7 @@ final class Estimate {
     }
 
     void addUp(long cash, Positions positions, int slots) {
+        touched = positions.touchAll();
         double profit = 0;
         double margin = 0;
         double value = 0;
@@ -52,26 +57,62 @@ final class Estimate {
         long slack = 0;
         for (int slot = 0; slot < slots; slot++) {
             int id = positions.instrumentId(slot);
-            long exposure = positions.exposure(slot);
             double unrealised = unrealised(positions, slot);
             profit += unrealised;
-            margin += unitValues[id]
-                    * exposure
-                    * MarginRates.maintenanceBps(maintenanceBps[id], tierQuantities[id], exposure);
+            margin += maintenance(id, positions.exposure(slot));
             slack += slacks[id];
             value += unitValues[id] * Math.abs((double) positions.size(slot));
             amounts += Math.abs(unrealised) + Math.abs((double) positions.cost(slot));
         }
         equity = cash + profit;
-        maintenance = margin / Arithmetic.BPS + slack;
+        maintenance = margin + slack;
         gross = value;
         error = (double) ROUNDING_ATOMS * positions.count()
                 + RELATIVE_ERROR * (Math.abs((double) cash) + amounts + gross + maintenance);
     }
 
     double unrealised(Positions positions, int slot) {
-        int id = positions.instrumentId(slot);
-        double owedPerUnit = fundingValues[id] * (fundingIndexes[id] - positions.paidFundingIndex(slot));
-        return positions.size(slot) * (unitValues[id] - owedPerUnit) - positions.cost(slot);
+        return unrealised(
+                positions.instrumentId(slot),
+                positions.size(slot),
+                positions.cost(slot),
+                positions.paidFundingIndex(slot));
+    }
+
+    /**
+     * The most that a change to a position can take off equity less maintenance, now or after the mark has moved by twice itself.
+     *
+     * @param slot where the position is as it was, or -1
+     */
+    double worstLoss(Positions positions, int slot, long key, long size, long cost, long paidFundingIndex) {
+        int id = Positions.instrumentIdOf(key);
+        double gain = unrealised(id, size, cost, paidFundingIndex);
+        double moreMargin = maintenance(id, Positions.exposureOf(key));
+        double amounts = Math.abs(gain) + Math.abs((double) cost) + moreMargin + unitValues[id] * Math.abs(size);
+        long bought = size;
+        if (slot >= 0) {
+            gain -= unrealised(positions, slot);
+            moreMargin -= maintenance(id, positions.exposure(slot));
+            bought -= positions.size(slot);
+        }
+        double moving = unitValues[id] * Math.abs(bought) + Math.abs(moreMargin) + slacks[id];
+        return moreMargin
+                + slacks[id]
+                - gain
+                + 2 * moving
+                + 2 * ROUNDING_ATOMS
+                + RELATIVE_ERROR * (amounts + Math.abs(gain));
+    }
+
+    private double unrealised(int id, long size, long cost, long paidFundingIndex) {
+        return size * (unitValues[id] - fundingValues[id] * (fundingIndexes[id] - paidFundingIndex)) - cost;
+    }
+
+    /** Without the slack. */
+    private double maintenance(int id, long exposure) {
+        return unitValues[id]
+                * exposure
+                * MarginRates.maintenanceBps(maintenanceBps[id], tierQuantities[id], exposure)
+                * (1.0 / Arithmetic.BPS);
     }
 }

@@ -1,7 +1,6 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import meridian.core.Core;
@@ -13,17 +12,16 @@ final class Holdings {
     private static final double SCORE_PRECISION = 1e-7;
 
     private final Perpetual[] perpetuals = new Perpetual[Core.MAX_INSTRUMENT_ID + 1];
-    private final Positions positions = new Positions();
+    private final AccountRows accounts = new AccountRows();
+    private final Positions positions = new Positions(accounts);
     private final Estimate estimate = new Estimate();
     private final Margin margin = new Margin();
     private final List<Position> sparePositions = new ArrayList<>();
     private final List<Position> held = new ArrayList<>();
     private final IntConsumer onChanged;
     private final IntConsumer onLiquidated;
-    /** Two words for each account ID: its cash, and twice its count of liquidations, plus one if it has orders. */
-    private long[] accounts = new long[0];
 
-    private int highestAccountId;
+    private int changingId;
     /** Whether there may be a position on a perpetual that has just been listed. */
     private boolean lacksPrices;
 
@@ -35,16 +33,13 @@ final class Holdings {
 
     /** See {@link meridian.core.view.MarginVisitor#onAccount}. */
     void onAccount(int accountId, long cash, boolean hasOrders, long liquidationCount, boolean whole) {
-        if (2 * accountId >= accounts.length) {
-            accounts = Arrays.copyOf(accounts, 4 * Integer.highestOneBit(accountId));
-        }
-        highestAccountId = Math.max(highestAccountId, accountId);
         if (liquidationCount != liquidationCount(accountId)) {
             onLiquidated.accept(accountId);
         }
-        accounts[2 * accountId] = cash;
-        accounts[2 * accountId + 1] = 2 * liquidationCount + (hasOrders ? 1 : 0);
-        onChanged.accept(accountId);
+        double spent = (double) (accounts.cash(accountId) - cash);
+        accounts.set(accountId, cash, liquidationCount, hasOrders);
+        changingId = accountId;
+        takeFromCushion(whole ? Double.POSITIVE_INFINITY : spent);
         positions.moveTo(accountId);
         if (whole) {
             positions.clear();
@@ -54,7 +49,25 @@ final class Holdings {
     /** Of the last account. */
     void onPosition(long key, long size, long cost, long paidFundingIndex) {
         lacksPrices |= perpetuals[Positions.instrumentIdOf(key)] == null;
-        positions.put(key, size, cost, paidFundingIndex);
+        int slot = positions.slotOf(Positions.instrumentIdOf(key));
+        if (accounts.cushion(changingId) > 0) {
+            takeFromCushion(estimate.worstLoss(positions, slot, key, size, cost, paidFundingIndex));
+        }
+        positions.put(slot, key, size, cost, paidFundingIndex);
+    }
+
+    /** The listener hears of no change to the account until they could together have taken so much off its equity less maintenance. */
+    void setCushion(int accountId, double atoms) {
+        accounts.setCushion(accountId, atoms);
+    }
+
+    private void takeFromCushion(double atoms) {
+        double cushion = accounts.cushion(changingId);
+        boolean isEnough = cushion > 0 && cushion > atoms;
+        accounts.setCushion(changingId, isEnough ? cushion - atoms : 0);
+        if (!isEnough) {
+            onChanged.accept(changingId);
+        }
     }
 
     /** All that are listed come together. */
@@ -70,7 +83,7 @@ final class Holdings {
 
     /** Starts to bring the account into the cache, and returns nothing of use. */
     long touch(int accountId) {
-        return positions.touch(accountId) + (accountId <= highestAccountId ? accounts[2 * accountId] : 0);
+        return accounts.place(accountId);
     }
 
     /** Likewise for a position, or with instrument 0 for its first, once the account is there. */
@@ -84,15 +97,15 @@ final class Holdings {
     }
 
     int highestAccountId() {
-        return highestAccountId;
+        return accounts.highestId();
     }
 
     long liquidationCount(int accountId) {
-        return accounts[2 * accountId + 1] >>> 1;
+        return accounts.liquidationCount(accountId);
     }
 
     boolean hasOrders(int accountId) {
-        return (accounts[2 * accountId + 1] & 1) != 0;
+        return accounts.hasOrders(accountId);
     }
 
     long size(int accountId, int instrumentId) {
@@ -103,7 +116,7 @@ final class Holdings {
 
     /** Valid until the next call to this class. */
     Margin margin(int accountId) {
-        long equity = accounts[2 * accountId];
+        long equity = accounts.cash(accountId);
         long maintenance = 0;
         long gross = 0;
         for (int slot = positions.moveTo(accountId) - 1; slot >= 0; slot--) {
@@ -121,7 +134,7 @@ final class Holdings {
 
     /** As {@link #margin}, but quicker. The figures of an account that is plainly healthy are a little worse than the truth. */
     Margin cautiousMargin(int accountId) {
-        estimate.addUp(accounts[2 * accountId], positions, positions.moveTo(accountId));
+        estimate.addUp(accounts.cash(accountId), positions, positions.moveTo(accountId));
         margin.set(
                 (long) (estimate.equity - estimate.error - 1),
                 (long) (estimate.maintenance + estimate.error + 1),
@@ -158,7 +171,7 @@ final class Holdings {
 
     /** Scores those of the account's positions that are on a side which is being ranked. Returns how many it has in all. */
     int score(int accountId, ScoredHolders[] bySide) {
-        if (!positions.hasAny(accountId)) {
+        if (accounts.place(accountId) == 0) {
             return 0;
         }
         int slots = positions.moveTo(accountId);
@@ -183,7 +196,7 @@ final class Holdings {
     }
 
     private void addUpForScores(int accountId, int slots) {
-        estimate.addUp(accounts[2 * accountId], positions, slots);
+        estimate.addUp(accounts.cash(accountId), positions, slots);
         if (lacksPrices || estimate.error > SCORE_PRECISION * Math.abs(estimate.equity)) {
             margin(accountId);
             estimate.equity = (double) margin.equity;

@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
  *
  * <p>While the {@link Drift} grows by {@code d}, an account's equity less maintenance changes by at most {@code exp(d) - 1} of its gross value and
  * maintenance together. So each account is left alone until the drift could have carried it across one of those lines, or it has changed.
+ * A healthy account that keeps changing gives half of its distance to the drift, and half to its changes.
  */
 final class MarginWatch {
     /** A busy account changes many times in this time, and is judged once. */
@@ -139,8 +140,10 @@ final class MarginWatch {
             due |= (limits[first + index] < dueBelow ? 1L : 0) << index;
         }
         for (long left = due; left != 0; left &= left - 1) {
-            int id = first + Long.numberOfTrailingZeros(left);
-            touched += holdings.touch(id) + holdings.touch(id, 0);
+            touched += holdings.touch(first + Long.numberOfTrailingZeros(left));
+        }
+        for (long left = due; left != 0; left &= left - 1) {
+            touched += holdings.touch(first + Long.numberOfTrailingZeros(left), 0);
         }
         int rows = 0;
         for (long left = due; left != 0; left &= left - 1) {
@@ -172,17 +175,25 @@ final class MarginWatch {
     private void note(int accountId, Margin margin) {
         distressed.set(accountId, margin.isInDistress());
         urgent.set(accountId, margin.isUrgent());
-        limits[accountId] = margin.positions == 0 ? Double.POSITIVE_INFINITY : drift.lap() + reach(margin);
+        double distance = distanceToNearestLine(margin);
+        boolean keepsChanging = limits[accountId] < 0 && margin.positions > 0 && !margin.isInDistress();
+        double cushion = keepsChanging ? distance / 2 : 0;
+        holdings.setCushion(accountId, cushion);
+        limits[accountId] =
+                margin.positions == 0 ? Double.POSITIVE_INFINITY : drift.lap() + reach(margin, distance - cushion);
         groupLimits[accountId / GROUP] = Math.min(groupLimits[accountId / GROUP], limits[accountId]);
     }
 
-    /** The share that it returns for a distance {@code r} is {@code r / (1 + r)}, which is under {@code ln(1 + r)}. */
-    private static double reach(Margin margin) {
+    private static double distanceToNearestLine(Margin margin) {
         double equity = (double) margin.equity;
         double maintenance = (double) margin.maintenance;
         double nearest = Math.min(Math.abs(equity - maintenance), Math.abs(equity - maintenance / 2));
-        double distance = Math.max(0, TRUSTED_SHARE * nearest - (double) Estimate.ROUNDING_ATOMS * margin.positions);
-        return distance / (1 + distance + (double) margin.gross + maintenance);
+        return Math.max(0, TRUSTED_SHARE * nearest - (double) Estimate.ROUNDING_ATOMS * margin.positions);
+    }
+
+    /** For a distance that is a share {@code r}, it returns {@code r / (1 + r)}. That is under {@code ln(1 + r)}, and no mark moves by twice itself within it. */
+    private static double reach(Margin margin, double distance) {
+        return distance / (1 + distance + (double) margin.gross + (double) margin.maintenance);
     }
 
     private void makeRoom() {

@@ -23,14 +23,22 @@ final class Positions {
     private static final int SLOTS_SHIFT = 48;
 
     private final Blocks blocks = new Blocks(WORDS);
-    /** By account: its block, and how many positions and slots that has. It is 0 if there are none. */
-    private long[] places = new long[0];
+    /** An account's place is its block, and how many positions and slots that has. It is 0 if there are none. */
+    private final AccountRows accounts;
 
     private int accountId;
     private int count;
     private int slots;
     private long[] chunk;
     private int start;
+
+    Positions(AccountRows accounts) {
+        this.accounts = accounts;
+    }
+
+    static long exposureOf(long key) {
+        return key >>> ID_BITS;
+    }
 
     static long key(int instrumentId, long exposure) {
         return (exposure << ID_BITS) | instrumentId;
@@ -43,7 +51,7 @@ final class Positions {
     /** Returns how many slots it has. */
     int moveTo(int account) {
         accountId = account;
-        long place = account < places.length ? places[account] : 0;
+        long place = accounts.place(account);
         count = (short) (place >>> COUNT_SHIFT);
         slots = (int) (place >>> SLOTS_SHIFT);
         chunk = blocks.chunk((int) place);
@@ -55,19 +63,18 @@ final class Positions {
         return count;
     }
 
-    /** Leaves the cursor where it is, like {@link #touch}. */
-    boolean hasAny(int account) {
-        return account < places.length && places[account] != 0;
+    /** Starts to bring all of them into the cache, and returns nothing of use. */
+    long touchAll() {
+        long sum = 0;
+        for (int slot = 0; slot < slots; slot += 2) {
+            sum += chunk[start + slot * WORDS];
+        }
+        return sum;
     }
 
-    /** Starts to bring the account's entry into the cache, and returns nothing of use. */
-    long touch(int account) {
-        return account < places.length ? places[account] : 0;
-    }
-
-    /** Likewise for where its position would be. That of instrument 0 is the first slot. */
+    /** Likewise for where any account's position would be. That of instrument 0 is the first slot. */
     long touch(int account, int instrumentId) {
-        long place = touch(account);
+        long place = accounts.place(account);
         int word = blocks.firstWord((int) place) + WORDS * home(instrumentId, (int) (place >>> SLOTS_SHIFT));
         return place == 0 ? 0 : blocks.chunk((int) place)[word];
     }
@@ -100,13 +107,13 @@ final class Positions {
     }
 
     long exposure(int slot) {
-        return chunk[start + slot * WORDS + KEY] >>> ID_BITS;
+        return exposureOf(chunk[start + slot * WORDS + KEY]);
     }
 
-    /** A {@link #key} with no exposure removes the position. */
-    void put(long key, long size, long cost, long paidFundingIndex) {
-        int slot = slotOf(instrumentIdOf(key));
-        if (key >>> ID_BITS == 0) {
+    /** A {@link #key} with no exposure removes the position. The slot is that which {@link #slotOf} gave. */
+    void put(int found, long key, long size, long cost, long paidFundingIndex) {
+        int slot = found;
+        if (exposureOf(key) == 0) {
             if (slot >= 0) {
                 remove(slot);
             }
@@ -145,17 +152,14 @@ final class Positions {
 
     /** They move to another block when this one is over three quarters full, or seven eighths empty. */
     private void resize(int newCount) {
-        if (accountId >= places.length) {
-            places = Arrays.copyOf(places, 2 * Integer.highestOneBit(accountId));
-        }
         if (fit(newCount, slots) && 8 * newCount > slots) {
-            places[accountId] += (long) (newCount - count) << COUNT_SHIFT;
+            accounts.setPlace(accountId, accounts.place(accountId) + ((long) (newCount - count) << COUNT_SHIFT));
             count = newCount;
             return;
         }
-        int oldBlock = (int) places[accountId];
+        int oldBlock = (int) accounts.place(accountId);
         int oldSlots = slots;
-        places[accountId] = newCount == 0 ? 0 : newPlace(newCount);
+        accounts.setPlace(accountId, newCount == 0 ? 0 : newPlace(newCount));
         if (moveTo(accountId) > 0) {
             empty(0, slots);
             copyFrom(blocks.chunk(oldBlock), blocks.firstWord(oldBlock), oldSlots);
