@@ -30,6 +30,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Plays a recorded workload through a core and a liquidator, which take turns on two threads. See README.md. */
 public class RiskCosts implements Proposer {
     static final long STEP_NANOS = 2_000_000, REPORT_NANOS = Long.getLong("seconds", 5) * 1_000_000_000;
+    static final double LOAD = Integer.getInteger("load", 100) / 100.0;
     static final boolean WITH_RISK = !Boolean.getBoolean("witness");
     static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -39,6 +40,7 @@ public class RiskCosts implements Proposer {
     final Thread deciding = Thread.currentThread(), role = new Thread(this::serve, "role");
     volatile boolean rolesTurn;
     long nowNanos, reportedNanos, began, decideNanos, lookNanos, roleNanos, longestPoll, proposals, records, garbage, pauseMillis;
+    long backlog, longestBacklog, compileMillis;
     boolean measured;
 
     public static void main(String[] arguments) throws Exception {
@@ -85,6 +87,9 @@ public class RiskCosts implements Proposer {
             looks.remove().run();
         }
         lookNanos += THREADS.getCurrentThreadCpuTime() - decided;
+        backlog = Math.max(0, backlog - (timeNanos - nowNanos)) + (long) (LOAD * (THREADS.getCurrentThreadCpuTime() - began));
+        backlog = measured ? backlog : 0;
+        longestBacklog = Math.max(longestBacklog, backlog);
         nowNanos = timeNanos;
         rolesTurn = WITH_RISK;
         LockSupport.unpark(role);
@@ -101,18 +106,21 @@ public class RiskCosts implements Proposer {
     void report() {
         long allocated = THREADS.getThreadAllocatedBytes(deciding.getId()) + THREADS.getThreadAllocatedBytes(role.getId());
         long paused = ManagementFactory.getGarbageCollectorMXBeans().get(0).getCollectionTime();
+        long compiled = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
         double span = nowNanos - reportedNanos;
         if (measured) {
             System.out.printf(
-                    "%7.0f records/s %6.0f proposals/s; processors: deciding %.3f looks %.3f role %.3f; longest poll %3d ms; garbage %5.1f MB/s, stopped %4.1f ms/s%n",
+                    "%7.0f records/s %6.0f proposals/s; processors: deciding %.3f looks %.3f role %.3f; longest poll %3d ms; garbage %5.1f MB/s, stopped %4.1f ms/s; compiling %.2f; queue %3d ms%n",
                     (core.sequence() - records) * 1e9 / span, proposals * 1e9 / span, decideNanos / span, lookNanos / span, roleNanos / span,
-                    longestPoll / 1_000_000, (allocated - garbage) * 1e3 / span, (paused - pauseMillis) * 1e9 / span);
+                    longestPoll / 1_000_000, (allocated - garbage) * 1e3 / span, (paused - pauseMillis) * 1e9 / span,
+                    (compiled - compileMillis) * 1e6 / span, longestBacklog / 1_000_000);
         }
         reportedNanos = nowNanos;
         records = core.sequence();
         garbage = allocated;
         pauseMillis = paused;
-        decideNanos = lookNanos = roleNanos = longestPoll = proposals = 0;
+        compileMillis = compiled;
+        longestBacklog = decideNanos = lookNanos = roleNanos = longestPoll = proposals = 0;
     }
 
     void serve() {

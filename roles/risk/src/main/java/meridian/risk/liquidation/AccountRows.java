@@ -17,12 +17,12 @@ final class AccountRows {
 
     /** Makes the row if it is new. */
     void set(int id, long cash, long liquidationCount, boolean hasOrders) {
-        if (WORDS * id >= words.length) {
-            words = Arrays.copyOf(words, 2 * WORDS * Integer.highestOneBit(id));
+        if (start(id) >= words.length) {
+            words = Arrays.copyOf(words, start(2 * Integer.highestOneBit(id)));
         }
         highestId = Math.max(highestId, id);
-        words[WORDS * id + CASH] = cash;
-        words[WORDS * id + STATUS] = 2 * liquidationCount + (hasOrders ? 1 : 0);
+        words[start(id) + CASH] = cash;
+        words[start(id) + STATUS] = 2 * liquidationCount + (hasOrders ? 1 : 0);
     }
 
     int highestId() {
@@ -47,7 +47,7 @@ final class AccountRows {
     }
 
     void setCushion(int id, double atoms) {
-        words[WORDS * id + CUSHION] = Double.doubleToRawLongBits(atoms);
+        words[start(id) + CUSHION] = Double.doubleToRawLongBits(atoms);
     }
 
     /** Where its {@link Positions} are. */
@@ -56,10 +56,14 @@ final class AccountRows {
     }
 
     void setPlace(int id, long place) {
-        words[WORDS * id + PLACE] = place;
+        words[start(id) + PLACE] = place;
+    }
+
+    private static int start(int id) {
+        return Blocks.PADDING_WORDS + WORDS * id;
     }
 
     private long word(int id, int word) {
-        return WORDS * id + word < words.length ? words[WORDS * id + word] : 0;
+        return start(id) + word < words.length ? words[start(id) + word] : 0;
     }
 }

@@ -7,6 +7,9 @@ import org.agrona.collections.IntArrayList;
 
 /** Memory in blocks of a power of two of slots. A block is its first slot's number. */
 final class Blocks {
+    /** After an array's header, these bring rows of four words into line with the cache. */
+    static final int PADDING_WORDS = 2;
+
     /** A chunk is too large ever to be young, so no collection copies it. On the heap it has huge pages, which it would not outside. */
     private static final int CHUNK_BITS = 13;
 
@@ -27,7 +30,7 @@ final class Blocks {
         }
         if (bits == CHUNK_BITS) {
             chunks = chunksInUse < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunksInUse);
-            chunks[chunksInUse] = new long[slotWords << CHUNK_BITS];
+            chunks[chunksInUse] = new long[PADDING_WORDS + (slotWords << CHUNK_BITS)];
             return chunksInUse++ << CHUNK_BITS;
         }
         int halves = take(bits + 1);
@@ -45,6 +48,6 @@ final class Blocks {
 
     /** In its chunk. */
     int firstWord(int block) {
-        return (block & ((1 << CHUNK_BITS) - 1)) * slotWords;
+        return PADDING_WORDS + (block & ((1 << CHUNK_BITS) - 1)) * slotWords;
     }
 }

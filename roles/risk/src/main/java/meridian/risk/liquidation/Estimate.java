@@ -28,10 +28,6 @@ final class Estimate {
     /** None of those is further from the exact figure, unless the account has a position that has no price yet. */
     double error;
 
-    /** Keeps the compiler from dropping loads that only fill the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
-
     Estimate() {
         Arrays.fill(tierQuantities, Long.MAX_VALUE);
     }
@@ -49,7 +45,6 @@ final class Estimate {
     }
 
     void addUp(long cash, Positions positions, int slots) {
-        touched = positions.touchAll();
         double profit = 0;
         double margin = 0;
         double value = 0;

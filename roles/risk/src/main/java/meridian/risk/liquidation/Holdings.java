@@ -134,7 +134,7 @@ final class Holdings {
 
     /** As {@link #margin}, but quicker. The figures of an account that is plainly healthy are a little worse than the truth. */
     Margin cautiousMargin(int accountId) {
-        estimate.addUp(accounts.cash(accountId), positions, positions.moveTo(accountId));
+        estimate.addUp(accounts.cash(accountId), positions, positions.fetch(accountId));
         margin.set(
                 (long) (estimate.equity - estimate.error - 1),
                 (long) (estimate.maintenance + estimate.error + 1),
@@ -174,7 +174,7 @@ final class Holdings {
         if (accounts.place(accountId) == 0) {
             return 0;
         }
-        int slots = positions.moveTo(accountId);
+        int slots = positions.fetch(accountId);
         boolean addedUp = false;
         for (int slot = 0; slot < slots; slot++) {
             long size = positions.size(slot);

@@ -128,7 +128,7 @@ public final class Liquidator {
     private void onNews(News news) {
         accounts = news.accounts;
         watch.onNews(news);
-        if (news.perpetuals() > 0) {
+        if (news.hasPrices()) {
             takers.onPrices(stepAtNanos);
         }
     }

@@ -20,13 +20,16 @@ final class MarginWatch {
     /** Accounts and their positions together. */
     private static final int ROWS_PER_STEP = 32_768;
     /** Accounts that are near a line are due in every pass. So the more of them there are, the longer it is to the next. */
-    private static final long REST_NANOS_PER_ROW = 400;
+    private static final long REST_NANOS_PER_ROW = 600;
 
     /** The rest of a distance is left for the errors of floating point. */
     private static final double TRUSTED_SHARE = 0.999;
 
     private static final double AT_ONCE = -1;
     private static final int GROUP = Long.SIZE;
+    /** What looking through the limits of a group counts for. */
+    private static final int ROWS_PER_GROUP = 4;
+
     private static final int BETWEEN_PASSES = -1;
 
     private final Holdings holdings;
@@ -145,7 +148,7 @@ final class MarginWatch {
         for (long left = due; left != 0; left &= left - 1) {
             touched += holdings.touch(first + Long.numberOfTrailingZeros(left), 0);
         }
-        int rows = 0;
+        int rows = ROWS_PER_GROUP;
         for (long left = due; left != 0; left &= left - 1) {
             rows += judge(first + Long.numberOfTrailingZeros(left));
         }

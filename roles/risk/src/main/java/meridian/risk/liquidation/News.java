@@ -24,6 +24,7 @@ final class News implements MarginVisitor {
     private static final int GROUP_WORDS = 64 * WORDS;
 
     private static final int PERPETUAL_WORDS = 8;
+    private static final int BOOKS_PER_DEPTH = 8;
 
     /** On its way to the core it asks how deep the books are, by {@link BookSide}. */
     final long[] wanted = new long[BookSide.COUNT];
@@ -39,6 +40,7 @@ final class News implements MarginVisitor {
     private final long[] prices = new long[PERPETUAL_WORDS * Core.MAX_INSTRUMENT_ID];
     private final MarginTerms[] terms = new MarginTerms[Core.MAX_INSTRUMENT_ID + 1];
     private int pricesEnd;
+    private int depthsCounted;
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -78,15 +80,20 @@ final class News implements MarginVisitor {
     public void onSide(int holders, boolean mayBeLiquidated, long depth) {
         prices[pricesEnd++] = 2L * holders + (mayBeLiquidated ? 1 : 0);
         prices[pricesEnd++] = depth;
+        depthsCounted += depth > 1 ? 1 : 0;
     }
 
-    /** 0 unless their prices were asked for. */
-    int perpetuals() {
-        return pricesEnd / PERPETUAL_WORDS;
+    boolean hasPrices() {
+        return pricesEnd > 0;
+    }
+
+    /** What reading them has cost the core, in books. */
+    int costOfPrices() {
+        return pricesEnd / PERPETUAL_WORDS + BOOKS_PER_DEPTH * depthsCounted;
     }
 
     void clear() {
-        changesEnd = pricesEnd = 0;
+        changesEnd = pricesEnd = depthsCounted = 0;
     }
 
     /** Returns whether anything has moved. */

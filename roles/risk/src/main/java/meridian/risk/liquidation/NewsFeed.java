@@ -12,7 +12,11 @@ import meridian.core.view.MarginReader;
  * Looks overlap, so that they keep their pace while each waits to be certified.
  */
 final class NewsFeed {
-    private static final long PRICES_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Between two readings of the prices. It is about a hundred times what they take of the core's thread. */
+    private static final long REST_NANOS_PER_BOOK = 30_000;
+
+    private static final long SHORTEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** 20,000 records a second are more than price feeds alone send. Below that, with nobody in distress, the replica may sleep. */
     private static final long NANOS_PER_RECORD_WHEN_BUSY = 50_000;
@@ -31,6 +35,7 @@ final class NewsFeed {
 
     private int unanswered;
     private long pricedAtNanos;
+    private long restNanos = SHORTEST_REST_NANOS;
     private long pricedSequence;
     private boolean hurries;
     private boolean busy;
@@ -44,7 +49,7 @@ final class NewsFeed {
 
     void step(long nowNanos, boolean anyDistressed) {
         long sincePricesNanos = nowNanos - pricedAtNanos;
-        boolean withPrices = sincePricesNanos >= (busy || anyDistressed ? PRICES_NANOS : QUIET_NANOS);
+        boolean withPrices = sincePricesNanos >= (busy || anyDistressed ? restNanos : QUIET_NANOS);
         if ((withPrices || hurries) && unanswered < MOST_UNANSWERED) {
             pricedAtNanos = withPrices ? nowNanos : pricedAtNanos;
             unanswered++;
@@ -56,7 +61,7 @@ final class NewsFeed {
 
     /** How long it has nothing to do, unless an answer comes or somebody is in distress. */
     long idleNanos(long nowNanos) {
-        return hurries ? 0 : pricedAtNanos + (busy ? PRICES_NANOS : QUIET_NANOS) - nowNanos;
+        return hurries ? 0 : pricedAtNanos + (busy ? restNanos : QUIET_NANOS) - nowNanos;
     }
 
     private News read(Core core, News empty, boolean withPrices) {
@@ -82,6 +87,8 @@ final class NewsFeed {
         if (sincePricesNanos > 0) {
             busy = news.sequence - pricedSequence >= sincePricesNanos / NANOS_PER_RECORD_WHEN_BUSY;
             pricedSequence = news.sequence;
+            restNanos = Math.max(
+                    SHORTEST_REST_NANOS, Math.min(LONGEST_REST_NANOS, news.costOfPrices() * REST_NANOS_PER_BOOK));
         }
         listener.accept(news);
         news.clear();

@@ -32,6 +32,10 @@ final class Positions {
     private long[] chunk;
     private int start;
 
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     Positions(AccountRows accounts) {
         this.accounts = accounts;
     }
@@ -63,16 +67,17 @@ final class Positions {
         return count;
     }
 
-    /** Starts to bring all of them into the cache, and returns nothing of use. */
-    long touchAll() {
+    /** As {@link #moveTo}, for one who will read them all. The waits for memory overlap here, as they would not in a longer loop. */
+    int fetch(int account) {
         long sum = 0;
-        for (int slot = 0; slot < slots; slot += 2) {
+        for (int slot = moveTo(account) - 1; slot >= 0; slot -= 2) {
             sum += chunk[start + slot * WORDS];
         }
-        return sum;
+        touched = sum;
+        return slots;
     }
 
-    /** Likewise for where any account's position would be. That of instrument 0 is the first slot. */
+    /** Starts to bring a position into the cache, or with instrument 0 the first slot. It leaves the cursor alone, and returns nothing of use. */
     long touch(int account, int instrumentId) {
         long place = accounts.place(account);
         int word = blocks.firstWord((int) place) + WORDS * home(instrumentId, (int) (place >>> SLOTS_SHIFT));
