@@ -20,4 +20,9 @@ public interface Asker {
     default boolean isWanted() {
         return true;
     }
+
+    /** How much longer than usual its answer may take, before the other replica is asked too. */
+    default long extraPatienceNanos() {
+        return 0;
+    }
 }

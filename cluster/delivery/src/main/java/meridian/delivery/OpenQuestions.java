@@ -16,6 +16,9 @@ import org.agrona.DirectBuffer;
  */
 final class OpenQuestions {
     private static final long SECOND_OPINION_NANOS = MILLISECONDS.toNanos(20);
+    /** A question that only waits in a queue which moves is not put twice before this, or a rush would double its own load. */
+    private static final long QUEUED_NANOS = MILLISECONDS.toNanos(200);
+
     private static final long AFTER_REFUSAL_NANOS = MILLISECONDS.toNanos(500);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
@@ -29,6 +32,8 @@ final class OpenQuestions {
 
         boolean standing;
         long sinceNanos;
+        /** When it was asked, or its replica last answered an earlier question. */
+        long movedNanos;
         /** Null until the first refusal. Then it has the replicas that may still help. */
         List<NodeConfig> awaited;
 
@@ -51,6 +56,12 @@ final class OpenQuestions {
 
         boolean awaits(Source source) {
             return awaited != null && awaited.contains(source.replica);
+        }
+
+        boolean isOverdue(long nowNanos) {
+            movedNanos = putTo.get(0).earliestAnswered < id ? nowNanos : movedNanos;
+            return nowNanos - movedNanos >= SECOND_OPINION_NANOS + asker.extraPatienceNanos()
+                    || nowNanos - sinceNanos >= QUEUED_NANOS;
         }
 
         void withdraw() {
@@ -81,7 +92,7 @@ final class OpenQuestions {
 
     void ask(Source first, long leastSequence, int topic, DirectBuffer body, Asker asker, long nowNanos) {
         Open question = new Open(++lastId, leastSequence, topic, body, asker);
-        question.sinceNanos = nowNanos;
+        question.sinceNanos = question.movedNanos = nowNanos;
         open.put(question.id, question);
         question.putTo(first);
     }
@@ -95,7 +106,9 @@ final class OpenQuestions {
     }
 
     void onAnswer(Source from, Frame answer, long nowNanos) {
-        Open question = open.get(answer.as(new AnswerDecoder()).questionId());
+        long id = answer.as(new AnswerDecoder()).questionId();
+        from.earliestAnswered = Math.min(from.earliestAnswered, id);
+        Open question = open.get(id);
         if (question == null) {
             return;
         }
@@ -146,9 +159,12 @@ final class OpenQuestions {
             } else if (question.standing
                     || question.awaited != null
                     || question.putTo.isEmpty()
-                    || nowNanos - question.sinceNanos >= SECOND_OPINION_NANOS) {
+                    || question.isOverdue(nowNanos)) {
                 putToAll(question);
             }
+        }
+        for (Source source : sources) {
+            source.earliestAnswered = Long.MAX_VALUE;
         }
         // Last, since whoever is told may ask again at once.
         if (refused != null) {

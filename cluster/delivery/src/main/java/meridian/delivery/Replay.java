@@ -12,6 +12,9 @@ public record Replay(int key, long from, int limit) {
     /** The length of the answer to a probe for a message that is out of reach, which no answer with messages can have. */
     private static final int OUT_OF_REACH_BYTES = Long.BYTES + 1;
 
+    /** A long answer takes a while over two links, and a second copy would take that time from live output. */
+    private static final long PATIENCE_NANOS_PER_MESSAGE = 10_000;
+
     private static final int LIMIT = 4;
     private static final int FROM = 8;
     private static final int BYTES = 16;
@@ -52,8 +55,9 @@ public record Replay(int key, long from, int limit) {
          */
         public void answer(Question question, long oldestRetained) {
             bytes.putLong(0, oldestRetained);
-            question.answer(bytes, 0, length);
+            int answerLength = length;
             length = Long.BYTES;
+            question.answer(bytes, 0, answerLength);
         }
     }
 
@@ -73,8 +77,13 @@ public record Replay(int key, long from, int limit) {
         return body;
     }
 
-    static Asker askerFor(Reader reader) {
+    Asker askerFor(Reader reader) {
         return new Asker() {
+            @Override
+            public long extraPatienceNanos() {
+                return limit * PATIENCE_NANOS_PER_MESSAGE;
+            }
+
             @Override
             public void onAnswer(DirectBuffer answer, int offset, int length) {
                 if (length == OUT_OF_REACH_BYTES) {

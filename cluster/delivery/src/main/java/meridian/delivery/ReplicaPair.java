@@ -154,7 +154,7 @@ public final class ReplicaPair {
     }
 
     public void replay(Replay wanted, Replay.Reader reader) {
-        ask(Question.REPLAY, wanted.encode(), Replay.askerFor(reader));
+        ask(Question.REPLAY, wanted.encode(), wanted.askerFor(reader));
     }
 
     public boolean hasStarted() {

@@ -22,6 +22,8 @@ final class Source implements LinkHandler {
 
     final NodeConfig replica;
     final FirstCopies.Cursor copies;
+    /** Of the questions that it has answered since they were last reviewed. */
+    long earliestAnswered = Long.MAX_VALUE;
 
     private final ReplicaPair pair;
     private final Clock clock;

@@ -9,7 +9,7 @@ public interface History {
     /**
      * Reads consecutive messages of one stream, starting at {@code from}: at most {@code limit}, and perhaps fewer than
      * exist. The reader is called on the role's thread, either before this returns or later, and always ends with
-     * {@code onEnd} or {@code onGone}.
+     * {@code onEnd} or {@code onGone}. Nothing else happens between its first message and its end.
      */
     void read(Channel channel, int key, long from, int limit, Reader reader);
 

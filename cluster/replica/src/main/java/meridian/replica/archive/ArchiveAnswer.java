@@ -30,7 +30,9 @@ final class ArchiveAnswer {
 
     static final ArchiveQuestion NO_QUESTION = new ArchiveQuestion(0, 0, 0, 0);
 
-    private static final int FULL_BYTES = 256 << 10;
+    /** Enough for the longest replay that a front end asks for. */
+    private static final int FULL_BYTES = 1 << 20;
+
     private static final int SHORT_BYTES = 4 << 10;
 
     private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();

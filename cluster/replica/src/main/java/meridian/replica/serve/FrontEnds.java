@@ -43,8 +43,8 @@ public final class FrontEnds {
     private final UnsafeBuffer verdictBytes = new UnsafeBuffer(new byte[LoginVerdict.BYTES]);
 
     private BiPredicate<Question, Integer> mayRead = (question, key) -> true;
-    /** Garbage stops the core too when it is collected, and clients decide how much history is read. */
-    private Replay.Result spareResult;
+    /** Garbage stops the core too when it is collected, and clients decide how much history is read. One serves all, since each read comes in one piece. */
+    private final Replay.Result result = new Replay.Result();
 
     /** @param channel the one that replays are read from; null for a role without output */
     public FrontEnds(
@@ -170,11 +170,10 @@ public final class FrontEnds {
                 || wanted.key() > HIGHEST_KEY
                 || wanted.from() < 0
                 || wanted.limit() < Replay.PROBE) {
-            new Replay.Result().answer(question, 0);
+            result.answer(question, 0);
             return;
         }
-        Replay.Result result = spareResult == null ? new Replay.Result() : spareResult;
-        spareResult = null;
+
         boolean isProbe = wanted.limit() == Replay.PROBE;
         boolean shown = !isProbe && mayRead.test(question, wanted.key());
         replica.history()
@@ -202,7 +201,6 @@ public final class FrontEnds {
                         } else {
                             result.answer(question, 0);
                         }
-                        spareResult = result;
                     }
 
                     @Override

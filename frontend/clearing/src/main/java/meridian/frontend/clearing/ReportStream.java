@@ -25,7 +25,7 @@ final class ReportStream {
     /** So that one connection does not use up its firm's reservations. */
     private static final long RESERVATION_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final int MESSAGES_PER_TURN = 256;
+    private static final int MESSAGES_PER_TURN = 1_024;
     private static final String BEFORE_RESET = "RESET";
 
     private final FixConnection connection;
@@ -312,7 +312,7 @@ final class ReportStream {
     private int sendSome(long nowNanos) {
         int sent = 0;
         int most = MESSAGES_PER_TURN * clearing.turnsOfThisCycle();
-        while (sent < most && connection.isServed() && connection.hasRoom() && mayGoOnInEra()) {
+        while (sent < most && connection.isServed() && connection.makeRoom() && mayGoOnInEra()) {
             MessageRun run = cursor.fetch(nowNanos);
             if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()), nowNanos)) {
                 break;

@@ -47,6 +47,7 @@ public abstract class ClientConnection {
     private long heardAtNanos;
     private long sentAtNanos;
     private long hadRoomAtNanos;
+    private int flushesLeft;
     private boolean unflushed;
     private boolean placed;
     private boolean retired;
@@ -120,6 +121,15 @@ public abstract class ClientConnection {
     /** While there is none, nothing more is queued, so a client's backlog costs no memory. */
     public final boolean hasRoom() {
         return link.isOpen() && link.queuedBytes() < MAX_QUEUED_BYTES;
+    }
+
+    /** The same, once the socket has taken what it can. Otherwise a thread with long cycles would take in more in each than it could send. */
+    public final boolean makeRoom() {
+        if (!hasRoom() && flushesLeft > 0) {
+            flushesLeft--;
+            link.flush();
+        }
+        return hasRoom();
     }
 
     public final boolean isOpen() {
@@ -289,6 +299,7 @@ public abstract class ClientConnection {
             if (!login.holds()) {
                 awaitVerdict(nowNanos);
             } else if (!retired) {
+                flushesLeft = frontEnd.turns();
                 work = serve(nowNanos);
             }
         }

@@ -2,28 +2,34 @@ package meridian.frontend.common;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import meridian.delivery.Replay;
 import meridian.platform.Miniature;
 import org.agrona.DirectBuffer;
 
 /**
  * A client's place in one stream. It finds the next message among the newest, or else has a replica replay it. So joining late,
- * resuming and falling behind are one case, and none of them can skip or repeat a message.
+ * resuming and falling behind are one case, and none of them can skip or repeat a message. For a client that keeps reading, it asks
+ * for further replays before they are needed, so that round trips do not set the pace (journal/521).
  */
 public final class Cursor {
     private static final int FIRST_REPLAY_MESSAGES = Miniature.size(512, 4);
-
-    /** One replay is asked for at a time, so they grow until they outrun a busy feed even when a round trip takes 100 ms. */
-    private static final int MOST_REPLAY_MESSAGES = Miniature.size(16_384, 32);
+    private static final int MOST_REPLAY_MESSAGES = Miniature.size(4_096, 8);
 
     private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(2);
     private static final long LONGEST_RETRY_NANOS = MILLISECONDS.toNanos(250);
 
     private final ClientConnection connection;
     private final SharedStream stream;
+    /** In the order of their numbers. There may be holes between them. */
+    private final Deque<Replaying> replays = new ArrayDeque<>(0);
+
     private long next;
-    private Replaying replay;
     private int replayMessages = FIRST_REPLAY_MESSAGES;
+    /** Once the client has used up a replay. One that only looks something up never does. */
+    private boolean readsAhead;
+
     private long endedAtNanos;
     private long retryNanos;
     private long oldestRetained;
@@ -40,6 +46,9 @@ public final class Cursor {
     }
 
     public void seek(long number) {
+        if (!replays.isEmpty() && (number < replays.getFirst().from || number > replays.getLast().end)) {
+            stop();
+        }
         next = number;
         oldestRetained = 0;
     }
@@ -61,45 +70,94 @@ public final class Cursor {
             return run;
         }
         connection.onDamagedOutput();
+        stop();
         return null; // It is empty now, so the next attempt asks a replica.
+    }
+
+    /** Gives up all replays. Call it when the cursor is no longer behind, or no longer wanted. */
+    public void stop() {
+        while (!replays.isEmpty()) {
+            replays.getFirst().giveUp();
+        }
+        readsAhead = false;
     }
 
     private MessageRun find(long nowNanos) {
         MessageRun run = stream.runWith(next);
-        if (replay != null) {
-            if (run == null && replay.holds(next)) {
-                return replay.run;
-            }
-            if (run != null || replay.ended || !isBehind()) {
-                stop();
-                endedAtNanos = nowNanos;
-            }
-            return run; // The connection's other cursors come first for a turn that has just been given back.
+        if (run != null || !isBehind()) {
+            stop();
+            return run;
         }
+        Replaying first = replays.peekFirst();
+        if (first == null || first.from > next) {
+            askForNext(first == null ? Long.MAX_VALUE : first.from, nowNanos);
+            return null;
+        }
+        if (first.holds(next)) {
+            readAhead();
+            return first.run;
+        }
+        if (first.hasEnded) {
+            finish(first, nowNanos);
+            first = replays.peekFirst();
+        }
+        // The connection's other cursors come first for a turn that has just been given back.
+        return first != null && first.holds(next) ? first.run : null;
+    }
+
+    private void finish(Replaying replay, long nowNanos) {
+        readsAhead = replay.holds(replay.from);
+        replay.giveUp();
+        endedAtNanos = nowNanos;
+        if (readsAhead) {
+            replayMessages = MOST_REPLAY_MESSAGES;
+        } else {
+            stop();
+        }
+    }
+
+    private void askForNext(long before, long nowNanos) {
         boolean rested = retryNanos == 0 || nowNanos - endedAtNanos >= retryNanos;
-        if (run == null && isBehind() && oldestRetained == 0 && rested && connection.replayTurns.isFree()) {
-            replayMessages = Math.min(replayMessages, connection.replayTurns.share());
-            replay = new Replaying(next);
-            connection.replayTurns.take(new Replay(stream.key, next, replayMessages), replay);
-        }
-        return run;
-    }
-
-    /** Gives up any replay. Call it when the cursor is no longer behind, or no longer wanted. */
-    public void stop() {
-        if (replay != null) {
-            connection.replayTurns.giveBack(this, replay.run);
-            replay = null;
+        if (oldestRetained == 0 && rested && connection.replayTurns.isFree()) {
+            replays.addFirst(ask(next, before));
         }
     }
 
-    private final class Replaying implements Replay.Reader {
+    private void readAhead() {
+        while (readsAhead && connection.replayTurns.canSpareOne() && needsReplay(replays.getLast().end)) {
+            replays.addLast(ask(replays.getLast().end, Long.MAX_VALUE));
+        }
+    }
+
+    private boolean needsReplay(long number) {
+        return number <= stream.lastNumber() && !stream.holds(number);
+    }
+
+    private Replaying ask(long from, long before) {
+        int messages = Math.min(replayMessages, connection.replayTurns.share());
+        Replaying replay = new Replaying(from, from + Math.min(messages, before - from));
+        connection.replayTurns.take();
+        replay.askFrom(from);
+        return replay;
+    }
+
+    /** It takes one of the connection's turns. */
+    private final class Replaying implements Replay.Reader, Replays.Holder {
         final long from;
+        long end;
         MessageRun run;
-        boolean ended;
+        boolean hasEnded;
+        private long askedFrom;
+        private boolean isWanted = true;
 
-        Replaying(long from) {
+        Replaying(long from, long end) {
             this.from = from;
+            this.end = end;
+        }
+
+        void askFrom(long number) {
+            askedFrom = number;
+            connection.replayTurns.ask(new Replay(stream.key, number, (int) (end - number)), this);
         }
 
         boolean holds(long number) {
@@ -107,30 +165,39 @@ public final class Cursor {
         }
 
         @Override
+        public void giveUp() {
+            isWanted = false;
+            replays.remove(this);
+            connection.replayTurns.giveBack(this, run);
+        }
+
+        @Override
         public boolean isWanted() {
-            return replay == this;
+            return isWanted;
         }
 
         @Override
         public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
-            run = run == null ? connection.replayTurns.emptyRun(Cursor.this) : run;
+            run = run == null ? connection.replayTurns.emptyRun(this) : run;
             run.append(number, message, offset, length, stream.encoding);
         }
 
         @Override
         public void onEnd() {
-            ended = true;
-            replayMessages = holds(from + replayMessages - 1)
-                    ? Math.min(4 * replayMessages, MOST_REPLAY_MESSAGES)
-                    : replayMessages;
+            if (holds(askedFrom) && run.end() < end && needsReplay(run.end())) {
+                askFrom(run.end());
+            } else {
+                hasEnded = true;
+                end = run == null ? end : run.end();
+            }
             retryNanos = holds(from) ? 0 : Math.min(2 * retryNanos + FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
             connection.serveSoon();
         }
 
         @Override
         public void onGone(long oldest) {
-            ended = true;
-            if (next == from) {
+            hasEnded = true;
+            if (next == askedFrom) {
                 oldestRetained = oldest;
             }
             connection.serveSoon();

@@ -20,8 +20,12 @@ final class Replays {
 
     private static final long MESSAGE_COST_NANOS = 250;
     private static final long BURST_NANOS = MILLISECONDS.toNanos(1);
-    private static final int MAX_PER_CONNECTION = 4;
-    private static final int SPARE_RUNS = 8;
+    /** A subscriber can be behind on a thousand books, each of which needs a round trip. */
+    private static final int MAX_PER_CONNECTION = Miniature.size(32, 4);
+    /** A connection reads ahead only while it has fewer turns than this, so a cursor that waits always gets one. */
+    private static final int MOST_FOR_READING_AHEAD = Miniature.size(8, 3);
+
+    private static final int SPARE_RUNS = 16;
 
     /** A few megabytes. Live output waits behind the answers, and a replica closes a link that has too much queued. */
     private static final int MAX_MESSAGES_ASKED = Miniature.size(32_768, 64);
@@ -32,14 +36,20 @@ final class Replays {
     /** Runs that have come and wait to be sent. One beyond these is thrown away, and read again when its client has room. */
     private static final int MAX_HELD_RUNS = 256;
 
+    interface Holder {
+        /** Gives back its turn and its run. */
+        void giveUp();
+    }
+
     private record Waiting(Replay wanted, Replay.Reader reader) {}
 
     private final ReplicaPair replicas;
     private final Allowance allowance;
-    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    /** Connections that have replays waiting. Each goes to the back when one of them has been asked for. */
+    private final Queue<Turns> line = new ArrayDeque<>();
 
     /** Oldest first. */
-    private final Set<Cursor> holders = new LinkedHashSet<>();
+    private final Set<Holder> holders = new LinkedHashSet<>();
 
     private int messagesAsked;
     private int turnsTaken;
@@ -49,10 +59,15 @@ final class Replays {
 
     /** One connection's share. A turn lasts until what it brought has been sent, so it bounds memory too. */
     final class Turns {
+        private final Queue<Waiting> waiting = new ArrayDeque<>(0);
         private int taken;
 
         boolean isFree() {
             return taken < MAX_PER_CONNECTION;
+        }
+
+        boolean canSpareOne() {
+            return taken < MOST_FOR_READING_AHEAD && turnsTaken < MESSAGES_PER_ROUND / LEAST_MESSAGES;
         }
 
         /** How many messages the next turn may fairly ask for. */
@@ -60,22 +75,29 @@ final class Replays {
             return Math.max(LEAST_MESSAGES, MESSAGES_PER_ROUND / (turnsTaken + 1));
         }
 
-        void take(Replay wanted, Replay.Reader reader) {
+        void take() {
             taken++;
             turnsTaken++;
+        }
+
+        /** A turn may ask again for what an answer has left out. */
+        void ask(Replay wanted, Replay.Reader reader) {
+            if (waiting.isEmpty()) {
+                line.add(this);
+            }
             waiting.add(new Waiting(wanted, reader));
         }
 
-        MessageRun emptyRun(Cursor holder) {
+        MessageRun emptyRun(Holder holder) {
             if (holders.size() == MAX_HELD_RUNS) {
-                holders.iterator().next().stop();
+                holders.iterator().next().giveUp();
             }
             holders.add(holder);
             return spareRuns.isEmpty() ? new MessageRun() : spareRuns.remove().recycle();
         }
 
         /** @param run null if the turn brought nothing */
-        void giveBack(Cursor holder, MessageRun run) {
+        void giveBack(Holder holder, MessageRun run) {
             holders.remove(holder);
             taken--;
             turnsTaken--;
@@ -92,19 +114,26 @@ final class Replays {
 
     int poll(long nowNanos) {
         int asked = 0;
-        while (!waiting.isEmpty() && allowance.isLeft(nowNanos)) {
+        while (!line.isEmpty() && allowance.isLeft(nowNanos)) {
+            Queue<Waiting> waiting = line.element().waiting;
             Waiting next = waiting.element();
-            if (next.reader().isWanted()) {
-                int messages = Math.max(LEAST_MESSAGES, next.wanted().limit());
+            boolean isWanted = next.reader().isWanted();
+            if (isWanted) {
+                int messages = next.wanted().limit();
                 if (messagesAsked + messages > MAX_MESSAGES_ASKED) {
                     break;
                 }
                 messagesAsked += messages;
-                allowance.spend(messages * MESSAGE_COST_NANOS, nowNanos);
+                allowance.spend(Math.max(LEAST_MESSAGES, messages) * MESSAGE_COST_NANOS, nowNanos);
                 replicas.replay(next.wanted(), new Counted(next.reader(), messages));
                 asked++;
             }
             waiting.remove();
+            if (waiting.isEmpty()) {
+                line.remove();
+            } else if (isWanted) {
+                line.add(line.remove());
+            }
         }
         return asked;
     }

@@ -62,7 +62,7 @@ final class Subscriber extends SoupConnection {
     @Override
     protected int catchUp(long nowNanos) {
         int work = 0;
-        for (int left = Math.min(withNews.size(), TURNS_PER_CYCLE); left > 0 && hasRoom(); left--) {
+        for (int left = Math.min(withNews.size(), TURNS_PER_CYCLE); left > 0 && makeRoom(); left--) {
             work += withNews.remove().takeTurn(nowNanos) ? 1 : 0;
         }
         if (!withNews.isEmpty()) {

@@ -46,6 +46,8 @@ final class ScriptedReplica implements ReplicaContext, History {
     int replaySteps = 1;
     int lookSteps = 1;
     int mostMessagesAsked;
+    int longestAnswer = Integer.MAX_VALUE;
+    long messagesRead;
 
     private final ScriptedVenue venue;
     private final ClusterConfig cluster;
@@ -129,9 +131,12 @@ final class ScriptedReplica implements ReplicaContext, History {
             }
             List<Output> stream = isAtHand.test(key) ? venue.stream(channel, key) : List.of();
             long earlier = venue.earlierMessages(channel);
-            for (long number = from; number < from + limit && number <= earlier + stream.size(); number++) {
+            for (long number = from;
+                    number < from + Math.min(limit, longestAnswer) && number <= earlier + stream.size();
+                    number++) {
                 Output output = stream.get((int) (number - earlier) - 1);
                 if (output.sequence() <= certified) {
+                    messagesRead++;
                     reader.onOutput(
                             channel,
                             key,

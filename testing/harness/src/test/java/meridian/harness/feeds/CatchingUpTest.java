@@ -1,0 +1,97 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.MID;
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import meridian.client.dropcopy.DropCopyClient;
+import meridian.client.marketdata.MarketDataClient;
+import meridian.dropcopy.DropCopy;
+import meridian.marketdata.MarketData;
+import meridian.platform.NodeRole;
+import meridian.protocol.Channel;
+import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.SessionKind;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Readers that are far behind, when history is two loaded links away. Time is the scripted venue's. */
+class CatchingUpTest {
+    private static final int FIRM = 2;
+    private static final int BOOKS = 500;
+    private static final int REPORTS = 150_000;
+    private static final int READ_MILLIS = 30;
+
+    private final ScriptedVenue venue = new ScriptedVenue(BOOKS);
+
+    @BeforeEach
+    void openAccounts() {
+        venue.openSession(FIRM, SessionKind.Clearing);
+        venue.openTrader(10, FIRM, 1_000_000_000_000L);
+        venue.openTrader(11, 0, 1_000_000_000_000L);
+    }
+
+    @AfterEach
+    void close() {
+        venue.close();
+    }
+
+    /** In a crash of 600,000 requests a second, each of the benchmark's firms gets about 80,000 reports a second. */
+    @Test
+    void aFirmCatchesUpAtFourTimesTheRateOfACrashAndLittleIsReadTwice() {
+        assertThat(millisForAllReports(Integer.MAX_VALUE)).isLessThan(REPORTS / 320);
+        assertThat(venue.replicas.stream()
+                        .mapToLong(replica -> replica.messagesRead)
+                        .sum())
+                .isLessThan(REPORTS * 3 / 2);
+    }
+
+    /** That of release 0.3.0 ends an answer at 256 KB. */
+    @Test
+    void andAtTwiceThatFromAnArchiveThatAnswersInParts() {
+        assertThat(millisForAllReports(1_680)).isLessThan(REPORTS / 160);
+    }
+
+    @Test
+    void aSubscriberThatIsBehindOnEveryBookIsBackInTime() {
+        IntStream.rangeClosed(1, BOOKS).forEach(book -> venue.trade(10, 11, book, MID, 1));
+        var frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
+        var client = new MarketDataClient(venue, venue, frontEnds, 10, PASSWORD, (book, message, offset, length) -> {});
+        venue.clients.add(client);
+        IntStream.rangeClosed(1, BOOKS).forEach(book -> client.subscribe(book, BookView.Orders, 1));
+
+        assertThat(millisUntil(() -> IntStream.rangeClosed(1, BOOKS)
+                        .allMatch(book -> client.nextNumber(book) > venue.core.lastNumber(Channel.FEED, book))))
+                .isLessThan(750);
+    }
+
+    private long millisForAllReports(int longestAnswer) {
+        for (int count = 0; count < REPORTS; count++) {
+            venue.trade(10 + count % 2, 11 - count % 2, 1, MID, 1);
+        }
+        var frontEnds = venue.start(NodeRole.DROPCOPY, DropCopy::new);
+        venue.replicas.forEach(replica -> replica.longestAnswer = longestAnswer);
+        long[] last = {1};
+        venue.clients.add(new DropCopyClient(
+                venue,
+                venue,
+                frontEnds,
+                FIRM,
+                PASSWORD,
+                1,
+                (number, fill, offset, length) -> assertThat(number).isEqualTo(++last[0])));
+        return millisUntil(() -> last[0] > REPORTS);
+    }
+
+    private long millisUntil(BooleanSupplier hasCaughtUp) {
+        venue.replicas.forEach(replica -> replica.replaySteps = READ_MILLIS);
+        long startNanos = venue.nanoTime();
+        venue.runUntil("the reader", hasCaughtUp);
+
+        return TimeUnit.NANOSECONDS.toMillis(venue.nanoTime() - startNanos);
+    }
+}
