@@ -3,6 +3,8 @@ package meridian.platform.net;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -85,6 +87,9 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
             throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         listeners.add(listener);
+        if (wire == Wire.PEER && listener instanceof UnixChannel channel) {
+            CongestionControl.avoidBbr((Socket) channel.fd());
+        }
         PortLimits limits = wire == Wire.PEER
                 ? PortLimits.forNodes(loop(), inCluster)
                 : PortLimits.forClients(loop(), handler::freePlaces, handler::knows);

@@ -2,8 +2,10 @@ package meridian.platform.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.unix.Socket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -73,6 +75,20 @@ class NettyNetworkTest {
         pollUntil(() -> server.heard.size() > frames.size());
         assertThat(server.heard.subList(1, server.heard.size()).equals(frames)).isTrue();
         assertThat(client.link.queuedBytes()).isZero();
+    }
+
+    @Test
+    void neitherEndOfALinkBetweenNodesUsesBbr() throws IOException {
+        assumeTrue(transport == Transport.EPOLL);
+        Socket socket = Socket.newSocketStream();
+        CongestionControl.choose(socket, "bbr");
+        CongestionControl.avoidBbr(socket);
+        connect(Wire.PEER, Wire.PEER);
+
+        assertThat(List.of(socket, ((SocketLink) client.link).fd(), ((SocketLink) server.link).fd()))
+                .map(fd -> CongestionControl.of((Socket) fd))
+                .allMatch(name -> !name.isEmpty() && !name.startsWith("bbr"));
+        socket.close();
     }
 
     @Test

@@ -68,6 +68,9 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
             InetSocketAddress address = resolvedAddress();
             register(Socket.newSocketStream());
             useEveryLocalPort();
+            if (wire == Wire.PEER) {
+                CongestionControl.avoidBbr(socket);
+            }
             socket.connect(address);
             connectTimeout = network.loop()
                     .schedule(
