@@ -31,6 +31,10 @@
     <field name="clusterId" id="1" type="int64" description="0 from a tool"/>
     <field name="finalVersion" id="2" type="uint16" description="The latest cluster version that the sender knows to be final"/>
     <field name="newestVersion" id="3" type="uint16" description="The newest in its binary"/>
+    <field name="takesCompressed" id="4" type="uint8" description="1 if the sender can open a Compressed"/>
+  </sbe:message>
+  <sbe:message name="Compressed" id="2" description="In place of a large frame, between machines. The body is its first 128 bytes, and the rest as one LZ4 block">
+    <field name="frameBytes" id="1" type="int32" description="At most 2 MiB"/>
   </sbe:message>
 
   <!-- From a submitter to a sequencer. -->

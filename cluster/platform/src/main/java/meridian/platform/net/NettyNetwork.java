@@ -21,6 +21,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
     private final Set<ServerChannel> listeners = new HashSet<>();
 
     private PeerHandshake.Identity identity = PeerHandshake.Identity.OF_A_TOOL;
+    private Lz4Frames lz4Frames;
 
     /** For a tool. A node's networks come from {@link meridian.platform.Node#newNetwork}. */
     public NettyNetwork() {
@@ -65,8 +66,16 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
         return super.connect(address, wire, guarded(wire, true, handler));
     }
 
+    /** Loads a native library, which a cluster on one machine never needs. */
+    Lz4Frames lz4Frames() {
+        if (lz4Frames == null) {
+            lz4Frames = new Lz4Frames();
+        }
+        return lz4Frames;
+    }
+
     private LinkHandler guarded(Wire wire, boolean dialled, LinkHandler handler) {
-        return wire == Wire.PEER ? new PeerHandshake(identity, dialled, handler) : handler;
+        return wire == Wire.PEER ? new PeerHandshake(this, identity, dialled, handler) : handler;
     }
 
     @Override

@@ -2,6 +2,7 @@ package meridian.platform.net;
 
 import meridian.platform.ClusterConfig;
 import meridian.platform.config.ClusterId;
+import meridian.protocol.links.CompressedDecoder;
 import meridian.protocol.links.HelloDecoder;
 import meridian.protocol.links.HelloEncoder;
 import meridian.protocol.version.ClusterVersions;
@@ -14,6 +15,7 @@ import org.agrona.DirectBuffer;
  * hello before it speaks. This guards against mistakes; keys guard against intruders.
  */
 public final class PeerHandshake implements LinkHandler {
+    private final NettyNetwork network;
     private final Identity own;
     private final boolean dialled;
     private final LinkHandler handler;
@@ -44,7 +46,8 @@ public final class PeerHandshake implements LinkHandler {
         default void onRefusal(String event, String why) {}
     }
 
-    PeerHandshake(Identity own, boolean dialled, LinkHandler handler) {
+    PeerHandshake(NettyNetwork network, Identity own, boolean dialled, LinkHandler handler) {
+        this.network = network;
         this.own = own;
         this.dialled = dialled;
         this.handler = handler;
@@ -64,12 +67,24 @@ public final class PeerHandshake implements LinkHandler {
         if (own.finalVersion() != toldVersion) {
             sayHello(link);
         }
-        if (messages.read(frame, offset, length) == HelloDecoder.TEMPLATE_ID && messages.bodyBytes() == 0) {
+        int template = messages.read(frame, offset, length);
+        if (template == HelloDecoder.TEMPLATE_ID && messages.bodyBytes() == 0) {
             onHello(link, messages.as(new HelloDecoder()));
-        } else if (greeted || !isInACluster()) {
-            handler.onFrame(link, frame, offset, length);
-        } else {
+        } else if (!greeted && isInACluster()) {
             refuse(link, "other_version", "names no version, so it is of a release before 0.3.0, or no node at all");
+        } else if (template == CompressedDecoder.TEMPLATE_ID) {
+            onCompressed(link, frame);
+        } else {
+            handler.onFrame(link, frame, offset, length);
+        }
+    }
+
+    private void onCompressed(Link link, DirectBuffer frame) {
+        DirectBuffer opened = network.lz4Frames().open(messages, frame);
+        if (opened == null) {
+            link.close();
+        } else {
+            handler.onFrame(link, opened, 0, opened.capacity());
         }
     }
 
@@ -87,7 +102,8 @@ public final class PeerHandshake implements LinkHandler {
         messages.begin(new HelloEncoder())
                 .clusterId(own.clusterId())
                 .finalVersion(toldVersion)
-                .newestVersion(own.newestVersion());
+                .newestVersion(own.newestVersion())
+                .takesCompressed((short) 1);
         messages.sendAndFlush(link);
     }
 
@@ -110,6 +126,10 @@ public final class PeerHandshake implements LinkHandler {
             refuse(link, "other_version", binaries + ". A release runs only beside the one before it");
         } else {
             greeted = true;
+            if (other.takesCompressed() != 0
+                    && (link.remoteAddress().isUnresolved() || network.isRemote(link.remoteAddress()))) {
+                ((BatchingLink) link).compressWith(network.lz4Frames());
+            }
         }
         if (other.clusterId() == own.clusterId() && finalVersion > own.finalVersion()) {
             own.onLaterFinalVersion(finalVersion, link.peerId());

@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,62 @@ class NettyNetworkTest {
         pollUntil(() -> server.heard.size() > frames.size());
         assertThat(server.heard.subList(1, server.heard.size()).equals(frames)).isTrue();
         assertThat(client.link.queuedBytes()).isZero();
+    }
+
+    @Test
+    void betweenMachinesLargeFramesAreCompressedAndStillArriveWhole() {
+        serverSide.onThisMachine = any -> false;
+        connect(Wire.PEER, Wire.PEER);
+        client.say("after its hello");
+        pollUntil(() -> server.heard.contains("after its hello"));
+        Random random = new Random(1);
+        List<String> frames = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            String rest = random.ints(random.nextInt(1 << random.nextInt(15)), 0, 9)
+                    .boxed()
+                    .toList()
+                    .toString();
+            frames.addAll(List.of("a" + rest + "y", "b" + rest + "y", "b" + rest + "z"));
+        }
+        client.heard.clear();
+
+        frames.forEach(frame ->
+                server.link.send(new UnsafeBuffer(frame.getBytes(StandardCharsets.US_ASCII)), 0, frame.length()));
+
+        assertThat(server.link.queuedBytes())
+                .isLessThan(frames.stream().mapToLong(String::length).sum() * 2 / 3);
+        server.link.flush();
+        pollUntil(() -> client.heard.size() >= frames.size());
+        assertThat(client.heard.equals(frames)).isTrue();
+    }
+
+    @Test
+    void aNodeOfAnEarlierReleaseIsSentNothingCompressed() {
+        serverSide.onThisMachine = any -> false;
+        serverSide.listen(address, Wire.PEER, server);
+        clientSide.connect(address, Wire.RAW, client);
+        pollUntil(() -> client.link != null);
+        byte[] oldHello = HexFormat.of().parseHex("14000000" + "0c00010008000300" + "0000000000000000" + "03000300");
+        client.link.send(new UnsafeBuffer(oldHello), 0, oldHello.length);
+        client.say("\2\0\0\0hi");
+        pollUntil(() -> server.heard.contains("hi"));
+
+        server.link.send(new UnsafeBuffer(new byte[10_000]), 0, 10_000);
+
+        assertThat(server.heard).containsExactly("open", "hi");
+        assertThat(server.link.queuedBytes()).isGreaterThan(10_000);
+    }
+
+    @Test
+    void aCompressedFrameThatIsCutShortEndsItsLink() {
+        connect(Wire.PEER, Wire.PEER);
+        DirectBuffer whole = new Lz4Frames().compress(new UnsafeBuffer(new byte[10_000]), 0, 10_000);
+
+        client.link.send(whole, 0, whole.capacity() - 1);
+        client.say("after the gap");
+
+        pollUntil(() -> server.heard.contains("close"));
+        assertThat(server.heard).containsExactly("open", "close");
     }
 
     @Test

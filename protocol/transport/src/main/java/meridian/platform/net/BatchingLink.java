@@ -22,6 +22,7 @@ abstract class BatchingLink implements Link {
     /** Null between nodes, whose frames have checksums of their own. */
     private final BatchSeal seal;
 
+    private FrameCompressor compressor;
     private ByteBuf batch;
     private int lastBatchBytes;
     private boolean unflushed;
@@ -52,8 +53,22 @@ abstract class BatchingLink implements Link {
     /** While this holds, frames may as well gather in one batch. Whoever ends it must then {@link #flush}. */
     abstract boolean awaitsRoom();
 
+    /** For a peer that has said that it can open the result. */
+    final void compressWith(FrameCompressor chosen) {
+        compressor = chosen;
+    }
+
     @Override
     public final void send(DirectBuffer frame, int offset, int length) {
+        DirectBuffer compressed = compressor == null ? null : compressor.compress(frame, offset, length);
+        if (compressed == null) {
+            addFrame(frame, offset, length);
+        } else {
+            addFrame(compressed, 0, compressed.capacity());
+        }
+    }
+
+    private void addFrame(DirectBuffer frame, int offset, int length) {
         if (!Framing.allows(wire, length)) {
             throw new IllegalArgumentException("a " + wire + " frame cannot be " + length + " bytes long");
         }
