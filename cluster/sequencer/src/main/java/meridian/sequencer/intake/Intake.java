@@ -109,7 +109,7 @@ public final class Intake implements LinkHandler {
             nanos = Math.min(nanos, untilTickNanos);
         }
         for (int i = 0; i < submitters.size(); i++) {
-            nanos = Math.min(nanos, submitters.get(i).untilOwedStatusNanos());
+            nanos = Math.min(nanos, submitters.get(i).untilOwedStatusNanos(nowNanos));
         }
         return nanos;
     }
@@ -138,7 +138,7 @@ public final class Intake implements LinkHandler {
         }
         for (int i = 0; i < submitters.size(); i++) {
             Submitter submitter = submitters.get(i);
-            if (everybody || submitter.isOwedStatus(nowNanos)) {
+            if (everybody || submitter.untilOwedStatusNanos(nowNanos) == 0) {
                 sendStatus(submitter, nowNanos);
             }
         }
@@ -287,7 +287,7 @@ public final class Intake implements LinkHandler {
             return;
         }
         if (Batch.isWellFormed(frame, offset, length)
-                && submitter.takes(Batch.submitter(frame, offset), Batch.number(frame, offset))) {
+                && submitter.takes(Batch.submitter(frame, offset), Batch.number(frame, offset), length)) {
             gather(submitter.link(), frame, offset, length);
         } else {
             submitter.link().close();

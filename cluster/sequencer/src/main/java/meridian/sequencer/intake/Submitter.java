@@ -3,12 +3,16 @@ package meridian.sequencer.intake;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.stream.ingress.IngressFrames;
+import meridian.stream.ingress.Window;
 import org.agrona.collections.LongArrayQueue;
 
 /** How far one link's batches have got in this reign. */
 final class Submitter {
-    /** A status costs both sides a system call, and all that waits for it is room in a window. */
-    private static final long REPORT_NANOS = 2_000_000;
+    /** A status costs a packet and a wake-up, and all that waits for it is room in a window. */
+    private static final long REPORT_NANOS = 10_000_000;
+
+    /** It goes at once if it frees one part in so many of that window. */
+    private static final int PARTS_OF_WINDOW = 8;
 
     private static final long PRESENT_NANOS = 4 * IngressFrames.STATUS_PERIOD_NANOS;
     private static final long NONE = 0;
@@ -18,12 +22,18 @@ final class Submitter {
     /** For each entry in flight, the newest batch that it or an earlier one holds. */
     private final LongArrayQueue logged = new LongArrayQueue();
 
+    /** Likewise, the bytes of all batches up to that one. */
+    private final LongArrayQueue loggedBytes = new LongArrayQueue();
+
     private boolean named;
     private long id;
     private boolean open;
     private long taken;
     private long committed;
     private long reported;
+    private long takenBytes;
+    private long committedBytes;
+    private long reportedBytes;
     private long reportedNanos;
     private boolean complained;
     private long complainedNanos;
@@ -44,9 +54,12 @@ final class Submitter {
         taken = NONE;
         committed = NONE;
         reported = NONE;
+        takenBytes = committedBytes = reportedBytes = 0;
         logged.clear();
+        loggedBytes.clear();
         for (int i = 0; i < entriesInFlight; i++) {
             logged.addLong(NONE);
+            loggedBytes.addLong(0);
         }
     }
 
@@ -89,36 +102,40 @@ final class Submitter {
      * False if a batch has gone missing before this one, or it is another submitter's. A new one costs every sequencer a search of
      * the whole table, so it must cost its sender a connection.
      */
-    boolean takes(long submitter, long number) {
+    boolean takes(long submitter, long number, int bytes) {
         if (number <= NONE || (taken != NONE && number != taken + 1) || (named && submitter != id)) {
             return false;
         }
         named = true;
         id = submitter;
         taken = number;
+        takenBytes += bytes;
         return true;
     }
 
     void onEntryLogged() {
         logged.addLong(taken);
+        loggedBytes.addLong(takenBytes);
     }
 
     void onEntryCommitted() {
         committed = logged.pollLong();
+        committedBytes = loggedBytes.pollLong();
     }
 
-    boolean isOwedStatus(long nowNanos) {
-        return committed != reported && Math.abs(nowNanos - reportedNanos) >= REPORT_NANOS;
-    }
-
-    /** At the latest. */
-    long untilOwedStatusNanos() {
-        return committed == reported ? Long.MAX_VALUE : REPORT_NANOS;
+    long untilOwedStatusNanos(long nowNanos) {
+        if (committed == reported) {
+            return Long.MAX_VALUE;
+        }
+        boolean freesMuch = committed - reported >= Window.BATCHES / PARTS_OF_WINDOW
+                || committedBytes - reportedBytes >= Window.bytesAfter(reportedBytes) / PARTS_OF_WINDOW;
+        return freesMuch ? 0 : Math.max(0, REPORT_NANOS - Math.abs(nowNanos - reportedNanos));
     }
 
     /** Returns the newest committed batch, which is now taken as told. */
     long report(long nowNanos) {
         reported = committed;
+        reportedBytes = committedBytes;
         reportedNanos = nowNanos;
         return committed;
     }

@@ -5,20 +5,8 @@ import meridian.platform.net.Link;
 
 /** One submitter's uncommitted batches, oldest first. */
 final class Outbox {
-    /** Bounds what a leader can be holding for us, which also shares it out among submitters under overload. */
-    private static final int WINDOW_BYTES = 512 * 1024;
-
-    /**
-     * A new leader gets every submitter's backlog at once. If each sent a whole window, the oldest order of the last would
-     * be sequenced behind the newest of all the others. So the window starts small, and grows by what is committed.
-     */
-    private static final int FIRST_WINDOW_BYTES = Batch.MAX_BYTES / 2;
-
-    private static final int WINDOW_BATCHES = 256;
-
     private final long submitter;
-    private final int firstWindowBytes;
-    private final int widestWindowBytes;
+    private final boolean wide;
     private final ArrayDeque<Batch> sent = new ArrayDeque<>();
     private final ArrayDeque<Batch> unsent = new ArrayDeque<>();
     private final ArrayDeque<Batch> spare = new ArrayDeque<>();
@@ -29,21 +17,20 @@ final class Outbox {
     private long newestNumber;
     private long closedBytes;
     private int sentBytes;
-    private int windowBytes;
+    private long committedBytes;
 
     Outbox(long submitter) {
-        this(submitter, FIRST_WINDOW_BYTES, WINDOW_BYTES);
+        this(submitter, false);
     }
 
-    private Outbox(long submitter, int firstWindowBytes, int widestWindowBytes) {
+    private Outbox(long submitter, boolean wide) {
         this.submitter = submitter;
-        this.firstWindowBytes = windowBytes = firstWindowBytes;
-        this.widestWindowBytes = widestWindowBytes;
+        this.wide = wide;
     }
 
     /** For a link whose round trips take seconds. Only the number of batches is limited. */
     static Outbox wide(long submitter) {
-        return new Outbox(submitter, WINDOW_BATCHES * Batch.MAX_BYTES, WINDOW_BATCHES * Batch.MAX_BYTES);
+        return new Outbox(submitter, true);
     }
 
     Batch batchWithRoomFor(int payloadBytes) {
@@ -61,7 +48,9 @@ final class Outbox {
     /** Returns the number of batches that the window let through. */
     int send(Link link) {
         int count = 0;
-        while (!unsent.isEmpty() && sentBytes < windowBytes && sent.size() < WINDOW_BATCHES) {
+        while (!unsent.isEmpty()
+                && (wide || sentBytes < Window.bytesAfter(committedBytes))
+                && sent.size() < Window.BATCHES) {
             Batch batch = unsent.remove();
             if (batch == filling) {
                 stopFilling();
@@ -81,8 +70,8 @@ final class Outbox {
             Batch batch = sent.remove();
             sentBytes -= batch.length();
             closedBytes -= batch.length();
-            windowBytes = Math.min(widestWindowBytes, windowBytes + batch.length());
-            if (spare.size() < WINDOW_BATCHES) {
+            committedBytes += batch.length();
+            if (spare.size() < Window.BATCHES) {
                 spare.push(batch);
             }
         }
@@ -95,7 +84,7 @@ final class Outbox {
             unsent.addFirst(sent.removeLast());
         }
         sentBytes = 0;
-        windowBytes = firstWindowBytes;
+        committedBytes = 0;
     }
 
     boolean awaitsCommit() {
