@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.unix.Socket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import meridian.platform.config.FreePorts;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,13 +137,13 @@ class NettyNetworkTest {
     @Test
     void neitherEndOfALinkBetweenNodesUsesBbr() throws IOException {
         assumeTrue(transport == Transport.EPOLL);
-        Socket socket = Socket.newSocketStream();
+        var socket = io.netty.channel.unix.Socket.newSocketStream();
         CongestionControl.choose(socket, "bbr");
         CongestionControl.avoidBbr(socket);
         connect(Wire.PEER, Wire.PEER);
 
         assertThat(List.of(socket, ((SocketLink) client.link).fd(), ((SocketLink) server.link).fd()))
-                .map(fd -> CongestionControl.of((Socket) fd))
+                .map(fd -> CongestionControl.of((io.netty.channel.unix.Socket) fd))
                 .allMatch(name -> !name.isEmpty() && !name.startsWith("bbr"));
         socket.close();
     }
