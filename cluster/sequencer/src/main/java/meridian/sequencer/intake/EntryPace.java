@@ -22,6 +22,8 @@ final class EntryPace {
 
     private static final long LONGEST_NANOS = 2_000_000;
 
+    private static final long SPACING_STEP_NANOS = 200_000;
+
     private final long fixedNanos;
     private long fittedNanos;
     private long periodStartNanos;
@@ -29,6 +31,14 @@ final class EntryPace {
 
     EntryPace(long intervalNanos) {
         fixedNanos = intervalNanos;
+    }
+
+    /**
+     * Each further entry in flight waits a little longer than the last. So they spread over a round trip of any length, where with a
+     * mere limit they would leave together, and later orders would wait for the first to come back. See {@code journal/540}.
+     */
+    static long spacingNanos(int entriesInFlight) {
+        return Math.max(0, entriesInFlight - 1) * SPACING_STEP_NANOS;
     }
 
     /** A new leader has a backlog to take, and the submitters' windows grow with each entry. */

@@ -26,12 +26,16 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Intake implements LinkHandler {
     static final long TICK_NANOS = 100_000_000;
-    static final int ENTRIES_IN_FLIGHT = 4;
 
-    /** Followers can commit without the leader's disk, so when that hiccups, entries go on at this pace, up to this many. */
+    /** Followers can commit without the leader's disk, so when that hiccups, entries go on at this pace. */
     static final long HICCUP_NANOS = 800_000;
 
-    static final int ENTRIES_IN_A_HICCUP = 16;
+    static final int ENTRIES_IN_FLIGHT = 16;
+
+    /** Except in a hiccup. A leader's questions queue behind these. */
+    static final int LARGE_ENTRIES_IN_FLIGHT = 4;
+
+    static final int LARGE_BYTES = Entry.MAX_BYTES / 8;
 
     /** The next entry takes no more batches from here on. */
     private static final int FULL_BYTES = Entry.MAX_BYTES - Batch.MAX_BYTES;
@@ -115,18 +119,21 @@ public final class Intake implements LinkHandler {
     }
 
     private long restOfIntervalNanos(long nowNanos) {
-        long intervalNanos = log.isMovingSites() ? EntryPace.BETWEEN_SITES_NANOS : pace.intervalNanos();
-        return nextBytes > FULL_BYTES ? 0 : Math.max(0, intervalNanos - Math.abs(nowNanos - appendedNanos));
+        long intervalNanos = log.isMovingSites()
+                ? EntryPace.BETWEEN_SITES_NANOS
+                : Math.max(pace.intervalNanos(), EntryPace.spacingNanos(indicesInFlight.size()));
+        long leastNanos = Math.max(nextBytes > FULL_BYTES ? 0 : intervalNanos, awaitsOwnDisk() ? HICCUP_NANOS : 0);
+        return Math.max(0, leastNanos - Math.abs(nowNanos - appendedNanos));
+    }
+
+    private boolean awaitsOwnDisk() {
+        return !indicesInFlight.isEmpty() && log.isWriting();
     }
 
     private boolean mayAppend(long nowNanos) {
-        if (restOfIntervalNanos(nowNanos) > 0) {
-            return false;
-        }
-        if (indicesInFlight.isEmpty() || !log.isWriting()) {
-            return indicesInFlight.size() < ENTRIES_IN_FLIGHT;
-        }
-        return indicesInFlight.size() < ENTRIES_IN_A_HICCUP && nowNanos - appendedNanos >= HICCUP_NANOS;
+        boolean isLarge = nextBytes > LARGE_BYTES && !awaitsOwnDisk();
+        return restOfIntervalNanos(nowNanos) == 0
+                && indicesInFlight.size() < (isLarge ? LARGE_ENTRIES_IN_FLIGHT : ENTRIES_IN_FLIGHT);
     }
 
     /** Tells submitters what is committed. No order waits for this, so it comes last in a cycle and is sparing. */

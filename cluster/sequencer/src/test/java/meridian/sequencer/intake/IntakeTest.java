@@ -147,6 +147,8 @@ class IntakeTest implements ReplicatedLog {
             cycle();
         }
         assertThat(log.size() - committed).isLessThanOrEqualTo(Intake.ENTRIES_IN_FLIGHT);
+        assertThat(log.stream().filter(entry -> entry.length > Intake.LARGE_BYTES))
+                .hasSizeLessThanOrEqualTo(Intake.LARGE_ENTRIES_IN_FLIGHT);
         assertThat(log).allMatch(entry -> entry.length <= Entry.MAX_BYTES);
 
         runUntil(() -> {
@@ -158,17 +160,32 @@ class IntakeTest implements ReplicatedLog {
     }
 
     @Test
+    void overALongRoundTripSmallEntriesGoOnLeavingButEverFurtherApart() {
+        runUntil(() -> {
+            offer(0, 1);
+            return log.size() - committed >= 2 * Intake.LARGE_ENTRIES_IN_FLIGHT;
+        });
+
+        for (int inFlight = 1; inFlight < log.size(); inFlight++) {
+            assertThat(Entry.timeNanos(new UnsafeBuffer(log.get(inFlight)))
+                            - Entry.timeNanos(new UnsafeBuffer(log.get(inFlight - 1))))
+                    .isGreaterThanOrEqualTo(EntryPace.spacingNanos(inFlight) * 9 / 10);
+        }
+        drain();
+    }
+
+    @Test
     void whileItsOwnDiskIsStuckTheLeaderGoesOnProposingButNotWithoutLimit() {
         diskIsStuck = true;
         runUntil(() -> {
             offer(0, 1);
-            return log.size() - committed >= Intake.ENTRIES_IN_A_HICCUP;
+            return log.size() - committed >= Intake.ENTRIES_IN_FLIGHT;
         });
         for (long start = System.nanoTime(); System.nanoTime() - start < 10 * Intake.HICCUP_NANOS; cycle()) {
             offer(0, 1);
         }
 
-        assertThat(log.size() - committed).isEqualTo(Intake.ENTRIES_IN_A_HICCUP);
+        assertThat(log.size() - committed).isEqualTo(Intake.ENTRIES_IN_FLIGHT);
         drain();
     }
 
@@ -177,7 +194,7 @@ class IntakeTest implements ReplicatedLog {
         diskIsStuck = true;
         runUntil(() -> {
             offer(0, 1);
-            return log.size() - committed >= Intake.ENTRIES_IN_A_HICCUP;
+            return log.size() - committed >= Intake.ENTRIES_IN_FLIGHT;
         });
         term = NOT_LEADING;
         cycle();
@@ -186,7 +203,7 @@ class IntakeTest implements ReplicatedLog {
             offer(0, 1);
         }
 
-        assertThat(log.size() - committed).isEqualTo(Intake.ENTRIES_IN_A_HICCUP);
+        assertThat(log.size() - committed).isEqualTo(Intake.ENTRIES_IN_FLIGHT);
         drain();
     }
 
