@@ -92,7 +92,7 @@ public class SequencePath {
         Histogram second = new Histogram(3);
         long[] next = new long[SUBMITTERS * SESSIONS + 1], now = new long[2];
         Network network = node.newNetwork();
-        RelayTail tail = new RelayTail(node, network);
+        RelayTail tail = new RelayTail(node, network).wokenByRelays(true);
         tail.seek(1);
         RecordHandler handler = (sequence, time, kind, writer, payload, offset, length) -> {
             if (kind != RecordKind.REQUEST) return;
