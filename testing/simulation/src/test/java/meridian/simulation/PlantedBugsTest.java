@@ -48,8 +48,13 @@ class PlantedBugsTest {
                 "digest()) >= majority",
                 "digest()) >= 1",
                 "the sequencers' history"),
+        /** Not from the start, or the copy of the first login would end the run before any response is doubled. */
         SECOND_COPY_PASSED_ON(
-                "cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", "came in place of"),
+                "cluster/delivery",
+                "delivery/ReplicaPair",
+                "if (sequence > before)",
+                "if (sequence > before || sequence > 200)",
+                "came in place of"),
         GAP_NOT_NOTICED(
                 "cluster/delivery",
                 "delivery/ReplicaPair",
