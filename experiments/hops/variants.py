@@ -1,8 +1,7 @@
 """After trace.py: has every process try the designs of PLAN in turn, by the wall clock. Each number is a sum of these bits."""
-import os
 from pathlib import Path
 
-PLAN = os.environ.get("PLAN", "0,4099,4096,2,4,16,32,8192,8196,64,128,512")
+PLAN = "0,4099,4096,2,4,16,32,8192,8196,64,128,512"  # Unless the environment has another.
 CHANGES = [
     # 1: submitters are told of commits every 2 ms, as in 0.3.0.
     ("intake/Submitter", "REPORT_NANOS - Math", "(T.on(1) ? 2_000_000 : REPORT_NANOS) - Math"),
@@ -30,7 +29,7 @@ CHANGES = [
     ("node/DutyThread", "Math.min(spinNanos, nanos)", 'Math.min(T.on(512) && (thread.getName().endsWith("/relay") || thread.getName().matches("matching.*/(core|replica)")) ? 2_000_000 : spinNanos, nanos)'),
     # 1024: one entry in flight, and 2048: two.
     ("intake/Intake", "boolean isLarge =", "if (T.on(3072) && indicesInFlight.size() >= (T.on(1024) ? 1 : 2)) return false; boolean isLarge ="),
-    ("platform/Trace", "public static int design() {", f"""private static final int[] PLAN = {{{PLAN}}};
+    ("platform/Trace", "public static int design() {", f"""private static final int[] PLAN = java.util.Arrays.stream(System.getenv().getOrDefault("PLAN", "{PLAN}").split(",")).mapToInt(Integer::parseInt).toArray();
     public static boolean on(int bits) {{ return (PLAN[(int) (System.currentTimeMillis() / 600 % PLAN.length)] & bits) != 0; }}
     public static int design() {{ long now = System.currentTimeMillis(); if (ON) return now % 600 < 130 || now % 600 > 520 ? -1 : PLAN[(int) (now / 600 % PLAN.length)];"""),
 ]
