@@ -40,6 +40,7 @@ class Sample:
     # Seconds so far: running, runnable but waiting for a processor, and running in the kernel.
     threads: dict[Thread, tuple[float, float, float]]
     machine: list[int]
+    packets: list[int]
 
 
 def shrink(text: str, length: float, scale: float, faults: bool) -> str:
@@ -83,7 +84,16 @@ def sample(root: int) -> Sample:
             threads[thread] = (int(ran) / 1e9, int(waited) / 1e9, int(fields.split()[12]) / TICKS)
     lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     ours = [line for line in lines if re.fullmatch(r"cpu\d+", line[0]) and int(line[0][3:]) in os.sched_getaffinity(0)]
-    return Sample(time.time(), threads, [sum(int(line[column]) for line in ours) for column in range(1, 9)])
+    return Sample(time.time(), threads, [sum(int(line[column]) for line in ours) for column in range(1, 9)], packets())
+
+
+def packets() -> list[int]:
+    """All that TCP has sent, those with data, and the acknowledgements that a timer sent."""
+    counts: dict[str, str] = {}
+    for file in ("snmp", "netstat"):
+        rows = [line.split() for line in Path("/proc/net", file).read_text().splitlines() if line.startswith("Tcp")]
+        counts.update(zip(*rows, strict=True))
+    return [int(counts[name]) for name in ("OutSegs", "TCPOrigDataSent", "DelayedACKs")]
 
 
 def tell_profiler(pid: int, library: Path, command: str) -> None:
@@ -157,7 +167,13 @@ def machine(samples: list[Sample]) -> str:
     user, nice, system, idle, disk, irq, soft, steal = (
         (after - before) / span for before, after in zip(samples[0].machine, samples[-1].machine, strict=True)
     )
-    return f"user {user + nice:.1f} kernel {system + irq + soft:.1f} idle {idle + disk:.1f} withheld {steal:.1f}"
+    sent, data, delayed = (
+        (after - before) * TICKS / span / 1e3 for before, after in zip(samples[0].packets, samples[-1].packets, strict=True)
+    )
+    return (
+        f"user {user + nice:.1f} kernel {system + irq + soft:.1f} idle {idle + disk:.1f} withheld {steal:.1f}; "
+        f"packets {sent:.0f}k/s, {data:.0f}k with data, {delayed:.0f}k by timer"
+    )
 
 
 def stalls(logs: Path, nodes: dict[int, str], began: float, ended: float) -> list[str]:
