@@ -281,7 +281,7 @@ final class GatewayConnection implements LinkHandler {
             }
             session.onNotice(notice, heardNanos);
         } else {
-            session.moveIfBetter(heardNanos);
+            session.onScoutAnswered(heardNanos);
         }
     }
 

@@ -2,11 +2,7 @@ package meridian.client.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.net.InetSocketAddress;
 import meridian.client.SessionConfig;
-import meridian.client.connection.Backoff;
-import meridian.client.connection.ServerRota;
-import meridian.client.session.Scouts.Report;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.net.ClientNetwork;
@@ -35,24 +31,16 @@ public final class Session implements Duty {
 
     private static final int REQUESTS_PER_FLUSH = 256;
 
-    private final ClientNetwork network;
     private final Clock clock;
     private final SessionConfig config;
     private final SessionListener listener;
     private final RequestPool pool;
     private final Unanswered unanswered = new Unanswered();
     private final Rivalry rivalry = new Rivalry();
-    private final SilentMoves silentMoves = new SilentMoves();
-    private final ServerRota rota;
-    private final Backoff backoff;
-    private final Standby standby;
-    private final Rebalancing rebalancing;
+    private final GatewayChoice gateways;
     private final OrderWindow window;
 
     private GatewayConnection connection;
-    /** Only while the connection is overdue, or its gateway has said to ask the others. */
-    private Scouts scouts;
-
     private boolean ready;
     private boolean closed;
     private boolean paused;
@@ -70,7 +58,6 @@ public final class Session implements Duty {
 
     private long nextClientOrderId;
     private long epochToldNanos;
-    private long connectNanos;
     private long cycleNanos;
     /** For this long after the last cycle nothing needed doing, so that much of a gap is no stall. */
     private long quietNanos;
@@ -83,17 +70,14 @@ public final class Session implements Duty {
             ClientNetwork network, Clock clock, SessionConfig config, SessionListener listener, RequestPool pool) {
         config.gateways().forEach(network::requireSafe);
         this.pool = pool;
-        this.network = network;
         this.clock = clock;
         this.config = config;
         this.listener = listener;
-        rota = new ServerRota(config.gateways(), config.sessionId());
-        standby = new Standby(rota, this::dial, config.sessionId());
-        rebalancing = new Rebalancing(rota, this::dial, config.sessionId());
         nextResponse = config.firstResponse();
         timeline = config.timeline();
-        connectNanos = cycleNanos = clock.nanoTime();
-        backoff = new Backoff(cycleNanos * 31 + config.sessionId());
+        cycleNanos = clock.nanoTime();
+        gateways = new GatewayChoice(
+                network, config, gateway -> new GatewayConnection(this, network, clock, gateway), cycleNanos);
         window = new OrderWindow(cycleNanos);
     }
 
@@ -224,97 +208,29 @@ public final class Session implements Duty {
                 connection.reassure(nowNanos);
             }
             connection.keepAlive(nowNanos);
-            reviewGateway(nowNanos);
+            gateways.review(connection, ready, paused, nowNanos);
         }
-        quietNanos = isOwedAnAnswer() || scouts != null ? 0 : connection.quietNanos(nowNanos);
-        if (connection != null || closed || nowNanos - connectNanos < 0) {
-            return 0;
-        }
-        logIn(dial(rota.next()));
-        return 1;
+        quietNanos = isOwedAnAnswer() || gateways.isSearching() ? 0 : connection.quietNanos(nowNanos);
+        return connection == null && !closed && logIn(gateways.dialNext(nowNanos)) ? 1 : 0;
     }
 
     private boolean isOwedAnAnswer() {
         return !ready || unanswered.size() > 0;
     }
 
-    private GatewayConnection dial(InetSocketAddress gateway) {
-        return new GatewayConnection(this, network, clock, gateway);
-    }
-
-    private boolean keepsAStandby() {
-        return network.isEncrypted() && config.gateways().size() > 1;
-    }
-
-    private void logIn(GatewayConnection next) {
+    /** Takes null for none, and returns whether there is a connection. */
+    private boolean logIn(GatewayConnection next) {
         connection = next;
-        next.logIn(new LoginRequest(Integer.toString(config.sessionId()), config.password(), timeline, nextResponse));
+        if (next != null) {
+            next.logIn(
+                    new LoginRequest(Integer.toString(config.sessionId()), config.password(), timeline, nextResponse));
+        }
+        return next != null;
     }
 
-    /**
-     * Silence cannot tell a frozen gateway from a venue that is slow or stopped all over, where a move would gain nothing
-     * and add a login to the load. So the connection is kept until another gateway has shown itself to be better.
-     */
-    private void reviewGateway(long nowNanos) {
-        if (overdueNanos(nowNanos) <= 0 && !connection.saysToAskOthers()) {
-            dismissScouts();
-            if (ready && keepsAStandby()) {
-                standby.poll(connection, network, nowNanos);
-            }
-            if (ready && !paused) {
-                rebalancing.poll(connection, network, nowNanos);
-            }
-            return;
-        }
-        if (scouts == null) {
-            rebalancing.dismiss();
-            scouts = new Scouts(
-                    rota.othersThan(connection.gateway()),
-                    this::dial,
-                    config.sessionId(),
-                    network.isEncrypted(),
-                    nowNanos);
-            scouts.beginWith(standby.take());
-        }
-        if (!moveIfBetter(nowNanos)) {
-            scouts.poll(nowNanos);
-        }
-    }
-
-    /** Also for a scout that has been answered, since this session's next turn may be far off. */
-    boolean moveIfBetter(long nowNanos) {
-        GatewayConnection best = scouts == null ? null : scouts.best();
-        if (best == null) {
-            return false;
-        }
-        long overdueNanos = overdueNanos(nowNanos);
-        // In time, even a slow gateway is better than a silent one.
-        Report needed = overdueNanos + OrderEntry.PATIENCE_NANOS / 2 >= best.offeredNanos()
-                ? Report.GIVES_OUTCOMES
-                : Report.PROMPT;
-        if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
-            silentMoves.onMove(nowNanos);
-            connection.endForSilence(nowNanos);
-        } else if (connection.saysToLeaveFor(best)) {
-            connection.end("it is in trouble, and another gateway is better");
-        } else {
-            return false;
-        }
-        return true;
-    }
-
-    private long overdueNanos(long nowNanos) {
-        return connection.overdueNanos(nowNanos) - silentMoves.extraPatienceNanos(nowNanos);
-    }
-
-    private void dismissScouts() {
-        if (scouts != null) {
-            if (keepsAStandby()) {
-                standby.keep(scouts.takeBest());
-            }
-            scouts.dismissAll();
-            scouts = null;
-        }
+    /** This session's next turn may be far off. */
+    void onScoutAnswered(long nowNanos) {
+        gateways.moveIfBetter(connection, nowNanos);
     }
 
     /** From the last {@link #doWork}. A call on the session, or a lost connection, wants another sooner. */
@@ -328,12 +244,7 @@ public final class Session implements Duty {
     public void close() {
         closed = true;
         ready = false;
-        dismissScouts();
-        rebalancing.dismiss();
-        GatewayConnection spare = standby.take();
-        if (spare != null) {
-            spare.logOut();
-        }
+        gateways.close();
         if (connection != null) {
             connection.logOut();
             connection = null;
@@ -425,9 +336,7 @@ public final class Session implements Duty {
         }
         unanswered.forEachInWindow(this::resend);
         ready = true;
-        rota.succeeded();
-        rebalancing.onLoggedIn(connection.gateway(), clock.nanoTime());
-        backoff.reset();
+        gateways.onLoggedIn(connection, clock.nanoTime());
         connection.pauseReading(paused);
     }
 
@@ -445,21 +354,8 @@ public final class Session implements Duty {
             case NOT_AUTHORIZED, GONE, IN_THE_FUTURE, PROTOCOL_ERROR, SKIPPED_ID -> fail(notice.text());
             case OVERLOADED -> window.onOverload(nowNanos);
             case REPLACED -> onReplaced(nowNanos);
-            case MAY_MOVE -> moveTo(rebalancing.onAnswer(notice.number() == 1));
+            case MAY_MOVE -> gateways.onMayMove(connection, notice.number() == 1);
             default -> {}
-        }
-    }
-
-    private void moveTo(GatewayConnection preferred) {
-        if (preferred != null) {
-            GatewayConnection spare = standby.take();
-            standby.keep(preferred);
-            connection.end(LEFT_BY_CHOICE);
-            if (spare != null && (closed || spare.gateway().equals(preferred.gateway()))) {
-                spare.logOut();
-            } else {
-                standby.keep(spare);
-            }
         }
     }
 
@@ -470,30 +366,15 @@ public final class Session implements Duty {
     }
 
     void onDisconnected(GatewayConnection ended, String reason) {
-        if (rebalancing.onEnded(ended, clock.nanoTime())) {
-            return;
-        }
         if (ended != connection) {
-            if (scouts == null) {
-                standby.onEnded(ended);
-            } else {
-                scouts.onEnded(ended, clock.nanoTime());
-            }
+            gateways.onEnded(ended, clock.nanoTime());
             return;
         }
-        rebalancing.dismiss();
-        connectNanos = cycleNanos + (rota.failed() ? backoff.next() : 0);
-        GatewayConnection successor = scouts == null ? standby.take() : scouts.takeBest();
-        dismissScouts();
-        connection = null;
         ready = false;
         if (ended.leftLoginUnanswered()) {
             rivalry.onLoginAbandoned(cycleNanos);
         }
-        if (successor != null) {
-            rota.continueAfter(successor.gateway());
-            logIn(successor);
-        }
+        logIn(gateways.successor(cycleNanos));
         listener.onDisconnected(ended.gateway(), reason);
     }
 

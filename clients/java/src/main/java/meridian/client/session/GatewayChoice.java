@@ -1,0 +1,170 @@
+package meridian.client.session;
+
+import java.net.InetSocketAddress;
+import java.util.function.Function;
+import meridian.client.SessionConfig;
+import meridian.client.connection.Backoff;
+import meridian.client.connection.ServerRota;
+import meridian.client.session.Scouts.Report;
+import meridian.platform.net.ClientNetwork;
+import meridian.protocol.soup.OrderEntry;
+
+/** Decides when a {@link Session} leaves its gateway, and for which. It has all the session's connections but the <em>home</em>, which has the login. */
+final class GatewayChoice {
+    private final ClientNetwork network;
+    private final int sessionId;
+    private final boolean keepsAStandby;
+    private final Function<InetSocketAddress, GatewayConnection> dial;
+    private final SilentMoves silentMoves = new SilentMoves();
+    private final ServerRota rota;
+    private final Backoff backoff;
+    private final Standby standby;
+    private final Rebalancing rebalancing;
+
+    /** Only while the home is overdue, or its gateway has said to ask the others. */
+    private Scouts scouts;
+
+    private long connectNanos;
+    private boolean closed;
+
+    GatewayChoice(
+            ClientNetwork network,
+            SessionConfig config,
+            Function<InetSocketAddress, GatewayConnection> dial,
+            long nowNanos) {
+        this.network = network;
+        this.dial = dial;
+        sessionId = config.sessionId();
+        keepsAStandby = network.isEncrypted() && config.gateways().size() > 1;
+        rota = new ServerRota(config.gateways(), sessionId);
+        standby = new Standby(rota, dial, sessionId);
+        rebalancing = new Rebalancing(rota, dial, sessionId);
+        backoff = new Backoff(nowNanos * 31 + sessionId);
+        connectNanos = nowNanos;
+    }
+
+    /** For a session without a home. Null while it rests between rounds. */
+    GatewayConnection dialNext(long nowNanos) {
+        return nowNanos - connectNanos < 0 ? null : dial.apply(rota.next());
+    }
+
+    void onLoggedIn(GatewayConnection home, long nowNanos) {
+        rota.succeeded();
+        rebalancing.onLoggedIn(home.gateway(), nowNanos);
+        backoff.reset();
+    }
+
+    /**
+     * Silence cannot tell a frozen gateway from a venue that is slow or stopped all over, where a move would gain nothing
+     * and add a login to the load. So the home is kept until another gateway has shown itself to be better.
+     */
+    void review(GatewayConnection home, boolean ready, boolean paused, long nowNanos) {
+        if (overdueNanos(home, nowNanos) <= 0 && !home.saysToAskOthers()) {
+            dismissScouts();
+            if (ready && keepsAStandby) {
+                standby.poll(home, network, nowNanos);
+            }
+            if (ready && !paused) {
+                rebalancing.poll(home, network, nowNanos);
+            }
+            return;
+        }
+        if (scouts == null) {
+            rebalancing.dismiss();
+            scouts = new Scouts(rota.othersThan(home.gateway()), dial, sessionId, network.isEncrypted(), nowNanos);
+            scouts.beginWith(standby.take());
+        }
+        if (!moveIfBetter(home, nowNanos)) {
+            scouts.poll(nowNanos);
+        }
+    }
+
+    boolean isSearching() {
+        return scouts != null;
+    }
+
+    /** It moves by ending the home, which leads to {@link #successor}. */
+    boolean moveIfBetter(GatewayConnection home, long nowNanos) {
+        GatewayConnection best = scouts == null ? null : scouts.best();
+        if (best == null) {
+            return false;
+        }
+        long overdueNanos = overdueNanos(home, nowNanos);
+        // In time, even a slow gateway is better than a silent one.
+        Report needed = overdueNanos + OrderEntry.PATIENCE_NANOS / 2 >= best.offeredNanos()
+                ? Report.GIVES_OUTCOMES
+                : Report.PROMPT;
+        if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
+            silentMoves.onMove(nowNanos);
+            home.endForSilence(nowNanos);
+        } else if (home.saysToLeaveFor(best)) {
+            home.end("it is in trouble, and another gateway is better");
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private long overdueNanos(GatewayConnection home, long nowNanos) {
+        return home.overdueNanos(nowNanos) - silentMoves.extraPatienceNanos(nowNanos);
+    }
+
+    /** The home has said whether the session may go back to a gateway that it prefers. */
+    void onMayMove(GatewayConnection home, boolean mayMove) {
+        GatewayConnection preferred = rebalancing.onAnswer(mayMove);
+        if (preferred != null) {
+            GatewayConnection spare = standby.take();
+            standby.keep(preferred);
+            home.end(Session.LEFT_BY_CHOICE);
+            if (spare != null && (closed || spare.gateway().equals(preferred.gateway()))) {
+                spare.logOut();
+            } else {
+                standby.keep(spare);
+            }
+        }
+    }
+
+    /** For any connection but the home. */
+    void onEnded(GatewayConnection ended, long nowNanos) {
+        if (rebalancing.onEnded(ended, nowNanos)) {
+            return;
+        }
+        if (scouts == null) {
+            standby.onEnded(ended);
+        } else {
+            scouts.onEnded(ended, nowNanos);
+        }
+    }
+
+    /** The home has ended. Returns a connection to log in on at once, or null. */
+    GatewayConnection successor(long nowNanos) {
+        rebalancing.dismiss();
+        connectNanos = nowNanos + (rota.failed() ? backoff.next() : 0);
+        GatewayConnection successor = scouts == null ? standby.take() : scouts.takeBest();
+        dismissScouts();
+        if (successor != null) {
+            rota.continueAfter(successor.gateway());
+        }
+        return successor;
+    }
+
+    void close() {
+        closed = true;
+        dismissScouts();
+        rebalancing.dismiss();
+        GatewayConnection spare = standby.take();
+        if (spare != null) {
+            spare.logOut();
+        }
+    }
+
+    private void dismissScouts() {
+        if (scouts != null) {
+            if (keepsAStandby) {
+                standby.keep(scouts.takeBest());
+            }
+            scouts.dismissAll();
+            scouts = null;
+        }
+    }
+}
