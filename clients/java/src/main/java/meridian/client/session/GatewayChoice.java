@@ -1,7 +1,10 @@
 package meridian.client.session;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.client.SessionConfig;
 import meridian.client.connection.Backoff;
 import meridian.client.connection.ServerRota;
@@ -71,12 +74,19 @@ final class GatewayChoice {
         }
         if (scouts == null) {
             rebalancing.dismiss();
-            scouts = new Scouts(rota.othersThan(home.gateway()), dial, sessionId, network.isEncrypted(), nowNanos);
+            scouts = new Scouts(otherZonesFirst(home), dial, sessionId, network.isEncrypted(), nowNanos);
             scouts.beginWith(standby.take());
         }
         if (!moveIfBetter(home, nowNanos)) {
             scouts.poll(nowNanos);
         }
+    }
+
+    private List<InetSocketAddress> otherZonesFirst(GatewayConnection home) {
+        var byNearness =
+                rota.othersThan(home.gateway()).stream().collect(Collectors.partitioningBy(home::hasNeighbour));
+        return Stream.concat(byNearness.get(false).stream(), byNearness.get(true).stream())
+                .toList();
     }
 
     boolean isSearching() {

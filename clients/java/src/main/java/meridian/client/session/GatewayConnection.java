@@ -42,6 +42,7 @@ final class GatewayConnection implements LinkHandler {
     private long nextNumber;
     private int epoch;
     private long zone;
+    private String neighbours = "";
     private Notice lastNotice;
     private long heardNanos;
     /** When the gateway last owed nothing, or showed that it hears this client. */
@@ -69,6 +70,16 @@ final class GatewayConnection implements LinkHandler {
     /** 0 unless the gateway has said. */
     long zone() {
         return zone;
+    }
+
+    /** Whether this gateway has said that the other is in its zone. It may know that one by another address. */
+    boolean hasNeighbour(InetSocketAddress other) {
+        return !neighbours.isEmpty() && neighbours.contains(" " + other.getHostString() + ':' + other.getPort() + ' ');
+    }
+
+    /** Whether the gateway's machine has answered, which it does however busy the gateway is. */
+    boolean hasReachedItsMachine() {
+        return link.isOpen() || link.isHandshaking();
     }
 
     boolean wasOpened() {
@@ -267,6 +278,10 @@ final class GatewayConnection implements LinkHandler {
     private void onNotice(Notice notice) {
         if (notice.code() == Notice.Code.ZONE) {
             zone = notice.number();
+            return;
+        }
+        if (notice.code() == Notice.Code.NEIGHBOURS) {
+            neighbours = ' ' + notice.text() + ' ';
             return;
         }
         lastNotice = notice;

@@ -16,10 +16,13 @@ final class Scouts {
     /** Most searches end with their first scout, and each further one costs a handshake. */
     private static final long HEAD_START_NANOS = MILLISECONDS.toNanos(500);
 
+    /** One that has not even reached its machine is in no queue, and has cost nobody anything. With several such, it is shared out. */
+    private static final long DIALLING_HEAD_START_NANOS = MILLISECONDS.toNanos(100);
+
     private static final long SHORTEST_REST_NANOS = MILLISECONDS.toNanos(100);
     private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(500);
 
-    /** Enough to get past the other gateways of a zone that has been lost. */
+    /** Enough to get past other gateways that have frozen. Up to half of all may be out of reach besides, as a lost zone's are. */
     private static final int QUICK_SCOUTS = 3;
 
     /** After those the trouble is likely to be everybody's, and everybody's scouts would add to it. */
@@ -87,16 +90,25 @@ final class Scouts {
     void poll(long nowNanos) {
         int unanswered = 0;
         int answered = 0;
+        int unreached = 0;
         for (Post post : posts) {
             if (post.scout != null) {
-                unanswered += post.scout.report() == Report.NOTHING ? 1 : 0;
-                answered += post.scout.report() == Report.NOTHING ? 0 : 1;
+                if (post.scout.report() != Report.NOTHING) {
+                    answered++;
+                } else if (post.scout.hasReachedItsMachine()) {
+                    unanswered++;
+                } else {
+                    unreached++;
+                }
                 post.scout.keepAlive(nowNanos);
             }
         }
-        boolean hasEnough = answered >= (opened < QUICK_SCOUTS ? answersWanted : 1) || unanswered >= QUICK_SCOUTS;
-        long pauseNanos =
-                hasEnough ? spreadNanos * Math.max(1, answered * answered) : HEAD_START_NANOS * Math.min(unanswered, 1);
+        boolean hasEnough = answered >= (opened < QUICK_SCOUTS ? answersWanted : 1)
+                || unanswered >= QUICK_SCOUTS
+                || unanswered + unreached >= Math.max(QUICK_SCOUTS, posts.size() / 2 + 1);
+        long headStartNanos =
+                unanswered > 0 ? HEAD_START_NANOS : unreached > 0 ? DIALLING_HEAD_START_NANOS / unreached : 0;
+        long pauseNanos = hasEnough ? spreadNanos * Math.max(1, answered * answered) : headStartNanos;
         if (pauseNanos > 0 && nowNanos - openedNanos < pauseNanos) {
             return;
         }

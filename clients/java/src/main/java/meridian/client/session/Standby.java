@@ -120,6 +120,7 @@ final class Standby {
 
     private boolean mayBeLostWith(GatewayConnection home, InetSocketAddress other) {
         return other.getHostString().equals(home.gateway().getHostString())
+                || home.hasNeighbour(other)
                 || Long.valueOf(home.zone()).equals(zones.get(other));
     }
 

@@ -138,9 +138,17 @@ final class Connection extends Client {
         return toldScout != null && !loginRequested;
     }
 
+    private void tellOfZone(Code code) {
+        for (Notice notice : connections.zone()) {
+            if (notice.code() == code) {
+                tell(code, notice.number(), notice.text());
+            }
+        }
+    }
+
     private void tellZoneOnce() {
         if (toldScout == null) {
-            connections.zone().ifPresent(zone -> tell(zone.code(), zone.number(), zone.text()));
+            tellOfZone(Code.ZONE);
         }
     }
 
@@ -179,6 +187,7 @@ final class Connection extends Client {
         accept(timelineId, firstResponse);
         tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
         tellZoneOnce();
+        tellOfZone(Code.NEIGHBOURS);
     }
 
     void accept(long timelineId, long firstResponse) {

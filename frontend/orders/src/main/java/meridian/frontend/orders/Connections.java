@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Optional;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -56,7 +56,7 @@ final class Connections {
     private final long maxConnections;
     private final DeskStatus status;
     private final Supplier<Notice> adviceToScouts;
-    private final Optional<Notice> zone;
+    private final List<Notice> zone;
     private final ArrayList<Connection> all = new ArrayList<>();
     private final Queue<Connection> unflushed = new ArrayDeque<>();
 
@@ -82,7 +82,7 @@ final class Connections {
             boolean encrypted,
             HomeAddresses homes,
             Supplier<Notice> adviceToScouts,
-            Optional<Notice> zone,
+            List<Notice> zone,
             long nowNanos) {
         this.encrypted = encrypted;
         this.homes = homes;
@@ -130,7 +130,7 @@ final class Connections {
     }
 
     /** Empty if the cluster file names none. */
-    Optional<Notice> zone() {
+    List<Notice> zone() {
         return zone;
     }
 

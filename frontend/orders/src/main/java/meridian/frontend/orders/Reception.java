@@ -10,11 +10,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.Guesses;
 import meridian.delivery.HomeAddresses;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.LinkHandler;
@@ -71,12 +74,30 @@ final class Reception {
         return (int) (set > 0 ? set : Miniature.ON ? 1 : Math.min(most, Math.max(1, Math.round(fitting))));
     }
 
+    /** What clients are told of this front end's zone: its number, and then its other front ends. */
+    List<Notice> zone() {
+        return Stream.concat(zoneNumber().stream(), neighbours().stream()).toList();
+    }
+
     /** Strangers may ask, so it gives the zone a number and keeps its name back. */
-    Optional<Notice> zone() {
+    private Optional<Notice> zoneNumber() {
         return Optional.of(node.config().zone())
                 .filter(zone -> !zone.isEmpty())
                 .map(zone -> new Notice(
                         Notice.Code.ZONE, 1 + Integer.toUnsignedLong(zone.hashCode()), "keep your standby in another"));
+    }
+
+    /** For those who have logged in, so that they need not look for a better front end among those that are lost with this one. */
+    private Optional<Notice> neighbours() {
+        NodeConfig own = node.config();
+        String addresses = node.cluster().nodes(NodeRole.ORDERS).stream()
+                .filter(other -> other.id() != own.id()
+                        && !own.zone().isEmpty()
+                        && other.zone().equals(own.zone()))
+                .map(other -> other.serviceAddress(NodeRole.ORDERS))
+                .map(address -> address.getHostString() + ':' + address.getPort())
+                .collect(Collectors.joining(" "));
+        return addresses.isEmpty() ? Optional.empty() : Optional.of(new Notice(Notice.Code.NEIGHBOURS, 0, addresses));
     }
 
     DeliveryStatus delivery() {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.delivery.HomeAddresses;
 import meridian.platform.Clock;
@@ -18,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Here a write takes 10 µs, and 2,000 connections have something to be written. */
 class ConnectionsTest implements Clock {
     private final Connections connections =
-            new Connections(new DeskStatus(), 10_000, false, new HomeAddresses(), () -> null, Optional.empty(), 0);
+            new Connections(new DeskStatus(), 10_000, false, new HomeAddresses(), () -> null, List.of(), 0);
     private final List<Connection> all =
             Stream.generate(() -> connections.add(link())).limit(2_000).toList();
 

@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * Advice that is not part of the sequence. It travels as a debug packet, which stock clients ignore, reading {@code CODE
- * NUMBER TEXT}: for example {@code skipped_id 42 the next client order ID is 42}. Only people should read the text.
+ * NUMBER TEXT}: for example {@code skipped_id 42 the next client order ID is 42}. The text is for people, unless a code says otherwise.
  */
 public record Notice(Code code, long number, String text) {
     public enum Code {
@@ -40,6 +40,8 @@ public record Notice(Code code, long number, String text) {
         HISTORY_LOST,
         /** Front ends with the same number may be lost together. Sent once on each connection, if the venue names its zones. */
         ZONE,
+        /** Follows Login Accepted. Its text is the addresses of the other front ends in this one's zone, as HOST:PORT with spaces between. */
+        NEIGHBOURS,
         /** Asked by a client, and answered with 1 if its session would lose no order by moving to another front end, or else with 0. */
         MAY_MOVE,
 

@@ -1,0 +1,53 @@
+package meridian.frontend.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import meridian.protocol.sbe.RejectReason;
+import org.junit.jupiter.api.Test;
+
+/** Six front ends of eighteen fall silent together with the leader. */
+class LostZoneTest {
+    private static final int FRONT_ENDS = 18;
+    private static final int ELECTION_MILLIS = 400;
+
+    @Test
+    void sessionsThatKnowOfNoZonesSoonGetPastMachinesThatAreOutOfReach() {
+        String[] hosts = IntStream.rangeClosed(1, FRONT_ENDS)
+                .mapToObj(number -> "10.0.3." + number)
+                .toArray(String[]::new);
+
+        loseAThird(SteppedVenue.onMachines(hosts), frontEnd -> frontEnd.host.isolate());
+    }
+
+    @Test
+    void sessionsWithoutStandbysLookInOtherZonesFirst() {
+        String[] zones = IntStream.range(0, FRONT_ENDS)
+                .mapToObj(index -> "zone-" + index / 6)
+                .toArray(String[]::new);
+
+        loseAThird(SteppedVenue.inZones(zones), frontEnd -> frontEnd.frozen = true);
+    }
+
+    private static void loseAThird(SteppedVenue venue, Consumer<SteppedFrontEnd> fault) {
+        Crowd crowd = new Crowd(venue, 1_500);
+        List<SteppedFrontEnd> lost = venue.frontEnds().subList(0, FRONT_ENDS / 3);
+        crowd.trade(5, 300);
+
+        lost.forEach(fault);
+        venue.quorum = false;
+        crowd.trade(5, ELECTION_MILLIS);
+        venue.quorum = true;
+        crowd.trade(5, 2_600);
+
+        assertThat(crowd.worstWaitMillis()).isBetween(700L, 1_000L);
+        assertThat(crowd.refusals()).isZero();
+        assertThat(crowd.traders).allSatisfy(trader -> {
+            assertThat(trader.frontEnd()).isNotIn(lost);
+            assertThat(trader.count(RejectReason.DeadlinePassed) + trader.count(RejectReason.Overloaded))
+                    .isZero();
+        });
+    }
+}
