@@ -26,6 +26,9 @@ final class GatewayConnection implements LinkHandler {
     private static final DirectBuffer MAY_MOVE = new Notice(Notice.Code.MAY_MOVE, 0, "?").encode();
     private static final long IDLE_PATIENCE_NANOS = Soup.HEARTBEAT_NANOS * 5 / 2;
 
+    /** With the time that a gateway's round takes, this leaves of the idle patience what a request has. */
+    private static final DirectBuffer FEWER_HEARTBEATS = new Notice(Notice.Code.HEARTBEAT, 1_750, "ms").encode();
+
     private final Session session;
     private final Clock clock;
     private final InetSocketAddress gateway;
@@ -177,15 +180,14 @@ final class GatewayConnection implements LinkHandler {
         reassuredNanos = nowNanos;
     }
 
-    /** If it is owed nothing: how long until a heartbeat is due, from either side. */
+    /** If it is owed nothing: how long it can be left alone. */
     long quietNanos(long nowNanos) {
-        long untilOwnNanos = sentNanos + Soup.HEARTBEAT_NANOS - nowNanos;
-        return Math.max(0, Math.min(untilOwnNanos, heardNanos + IDLE_PATIENCE_NANOS - nowNanos));
+        return Math.max(0, Math.min(Soup.HEARTBEAT_NANOS, heardNanos + IDLE_PATIENCE_NANOS - nowNanos));
     }
 
     /** Heartbeats also keep a scout, or under TLS a login that has to wait, so that an outage makes nobody connect again. */
     void keepAlive(long nowNanos) {
-        long intervalNanos = login == null ? OrderEntry.STANDBY_HEARTBEAT_NANOS : Soup.HEARTBEAT_NANOS;
+        long intervalNanos = login == null || accepted ? OrderEntry.SPARSE_HEARTBEAT_NANOS : Soup.HEARTBEAT_NANOS;
         if (open && nowNanos - sentNanos > intervalNanos) {
             if (login == null && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
                 end("it no longer answers");
@@ -223,7 +225,12 @@ final class GatewayConnection implements LinkHandler {
         open = true;
         heardNanos = reassuredNanos = clock.nanoTime(); // However long the handshake took, it has got somewhere.
         loginUnanswered = login != null;
-        send(login == null ? HEARTBEAT : login.encode());
+        if (login == null) {
+            send(HEARTBEAT);
+        } else {
+            send(login.encode());
+            send(FEWER_HEARTBEATS);
+        }
         link.flush();
     }
 

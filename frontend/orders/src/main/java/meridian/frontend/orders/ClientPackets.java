@@ -78,10 +78,13 @@ final class ClientPackets implements LinkHandler {
     private void onDebug(Connection connection, DirectBuffer packet, int offset, int length)
             throws MalformedPacketException {
         onChatter(connection, length);
-        if (connection.accepted()
-                && connection.session() != null
-                && length <= LONGEST_QUESTION
-                && Notice.decode(packet, offset, length).code() == Code.MAY_MOVE) {
+        if (length > LONGEST_QUESTION || !connection.loginRequested()) {
+            return;
+        }
+        Notice notice = Notice.decode(packet, offset, length);
+        if (notice.code() == Code.HEARTBEAT) {
+            connection.spaceHeartbeats(notice.number());
+        } else if (notice.code() == Code.MAY_MOVE && connection.accepted() && connection.session() != null) {
             connection.session().onAskedWhetherItMayMove();
         }
     }

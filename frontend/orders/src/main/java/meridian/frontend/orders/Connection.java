@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.platform.net.Link;
@@ -62,6 +63,7 @@ final class Connection extends Client {
 
     private long heardNanos;
     private long sentNanos;
+    private long heartbeatNanos = Soup.HEARTBEAT_NANOS;
     /** When the client was last owed nothing, or was shown that it has been heard. A fill does not show that. */
     private long reassuredNanos;
 
@@ -329,12 +331,16 @@ final class Connection extends Client {
         return before.number() != 0 && (now.number() == 0 || now.number() > before.number() * 3 / 2);
     }
 
+    void spaceHeartbeats(long millis) {
+        heartbeatNanos = Math.max(
+                Soup.HEARTBEAT_NANOS, Math.min(MILLISECONDS.toNanos(millis), OrderEntry.SPARSE_HEARTBEAT_NANOS));
+    }
+
     private void heartbeat(long nowNanos) {
         if (accepted && !paused && session != null && session.isSettled()) {
             reassuredNanos = nowNanos;
         }
-        if (nowNanos - sentNanos >= Soup.HEARTBEAT_NANOS
-                || nowNanos - reassuredNanos >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
+        if (nowNanos - sentNanos >= heartbeatNanos || nowNanos - reassuredNanos >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
             reassuredNanos = nowNanos;
             send(HEARTBEAT, HEARTBEAT.capacity());
         }

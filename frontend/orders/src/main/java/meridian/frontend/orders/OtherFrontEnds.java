@@ -67,7 +67,7 @@ final class OtherFrontEnds {
             if (nowNanos - doubtedNanos < LINGER_NANOS) {
                 scouts.get(i).askEvery(ASK_INTERVAL_NANOS);
             } else if (network.isEncrypted()) {
-                scouts.get(i).askEvery(OrderEntry.STANDBY_HEARTBEAT_NANOS);
+                scouts.get(i).askEvery(OrderEntry.SPARSE_HEARTBEAT_NANOS);
             } else {
                 scouts.get(i).hangUp();
             }
@@ -116,7 +116,7 @@ final class OtherFrontEnds {
 
         private Link link;
         private boolean awaitsAnswer;
-        private long askedNanos = nowNanos - OrderEntry.STANDBY_HEARTBEAT_NANOS;
+        private long askedNanos = nowNanos - OrderEntry.SPARSE_HEARTBEAT_NANOS;
         private long answeredNanos = nowNanos - STALE_NANOS;
         private boolean prompt;
         private long offeredNanos;

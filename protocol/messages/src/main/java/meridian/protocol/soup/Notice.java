@@ -44,6 +44,8 @@ public record Notice(Code code, long number, String text) {
         NEIGHBOURS,
         /** Asked by a client, and answered with 1 if its session would lose no order by moving to another front end, or else with 0. */
         MAY_MOVE,
+        /** From a client: while it is owed nothing, a heartbeat after so many milliseconds of silence is enough. */
+        HEARTBEAT,
 
         // The connection is closed after each of the rest.
 

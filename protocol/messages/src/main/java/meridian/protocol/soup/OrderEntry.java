@@ -16,8 +16,8 @@ public final class OrderEntry {
     /** So a client that is owed an answer and hears nothing for this long should go to another gateway. */
     public static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
 
-    /** Under TLS a scout is kept while it sends heartbeats, and this often is enough. */
-    public static final long STANDBY_HEARTBEAT_NANOS = MILLISECONDS.toNanos(5_000);
+    /** A scout or a session is kept while it sends heartbeats, and this often is enough. */
+    public static final long SPARSE_HEARTBEAT_NANOS = MILLISECONDS.toNanos(5_000);
 
     /** A client sends no order while its oldest request without an outcome is older than this. A failover is over in less. */
     public static final long WINDOW_NANOS = MILLISECONDS.toNanos(1_250);
