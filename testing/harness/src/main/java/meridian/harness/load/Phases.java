@@ -15,11 +15,11 @@ import org.agrona.DirectBuffer;
 
 /** The open loop: sends each request when it is due, whatever has become of the ones before. */
 final class Phases {
-    /** When behind, the thread still stops this often to read, so that outcomes are timed when they arrive. */
-    private static final int SENDS_PER_CYCLE = 64;
-
-    /** A maker's request that joins others in one write costs far less, and counts only against this. */
-    private static final int REQUESTS_PER_CYCLE = 1_024;
+    /**
+     * What a session has due in one cycle goes in one write, so a thread that is behind gets cheaper until it keeps up (journal/532).
+     * It stops this often to read, so that outcomes are timed soon after they arrive.
+     */
+    private static final int REQUESTS_PER_CYCLE = 2_048;
 
     /** Waking for each request would take a processor from the venue. Any lateness is charged to the venue's latency. */
     private static final long SHORTEST_WAIT_NANOS = 200_000;
@@ -39,7 +39,6 @@ final class Phases {
     private final OrderFlow flow;
     private final Stopwatch stopwatch;
     private final List<TraderSession> sessions;
-    private final int makers;
     private final double shareOfSessions;
     private final SplittableRandom resendRandom;
     private final SplittableRandom sessionRandom;
@@ -58,7 +57,6 @@ final class Phases {
         this.stopwatch = stopwatch;
         this.sessions = sessions;
         flow = floor.flow();
-        makers = share.size(workload.makers());
         shareOfSessions = (double) share.size(workload.sessions()) / workload.sessions();
         resendRandom = new SplittableRandom(share.seed(workload.seed(), 3));
         sessionRandom = new SplittableRandom(share.seed(workload.seed(), 4));
@@ -73,14 +71,7 @@ final class Phases {
             enter(++phaseIndex);
         }
         flow.movePrices(timeline.priceFactor(nanos));
-        int sends = 0;
-        for (int requests = 0;
-                requests < REQUESTS_PER_CYCLE && sends < SENDS_PER_CYCLE && schedule.dueNanos() <= nanos;
-                requests++) {
-            sends += schedule.trader() < makers
-                            && sessions.get(schedule.trader()).awaitsTurn()
-                    ? 0
-                    : 1;
+        for (int requests = 0; requests < REQUESTS_PER_CYCLE && schedule.dueNanos() <= nanos; requests++) {
             send(nanos);
             schedule.advance();
         }

@@ -67,10 +67,6 @@ final class TraderSession implements SessionListener {
         return connected;
     }
 
-    boolean awaitsTurn() {
-        return awaitsTurn;
-    }
-
     boolean hasFailed() {
         return failed;
     }
