@@ -62,6 +62,10 @@ final class Backlog {
     private int pageCount;
     private int size;
 
+    // Copies, since every visit asks for them, and a page is three more objects to fetch.
+    private long oldestReadNanos;
+    private short oldestAgeMillis;
+
     Backlog(Pages pages) {
         this.pages = pages;
     }
@@ -81,7 +85,9 @@ final class Backlog {
         last.bytes.putByte(last.end + SPARED, (byte) (spared ? 1 : 0));
         last.bytes.putBytes(last.end + REQUEST, request, offset, length);
         last.end += REQUEST + length;
-        size++;
+        if (size++ == 0) {
+            noteOldest();
+        }
         pages.requests++;
     }
 
@@ -110,11 +116,16 @@ final class Backlog {
     }
 
     long oldestReadNanos() {
-        return first.bytes.getLong(first.start);
+        return oldestReadNanos;
     }
 
     long oldestFirstSentNanos() {
-        return oldestReadNanos() - MILLISECONDS.toNanos(first.bytes.getShort(first.start + AGE));
+        return oldestReadNanos - MILLISECONDS.toNanos(oldestAgeMillis);
+    }
+
+    private void noteOldest() {
+        oldestReadNanos = first.bytes.getLong(first.start);
+        oldestAgeMillis = first.bytes.getShort(first.start + AGE);
     }
 
     void removeOldest() {
@@ -126,6 +137,9 @@ final class Backlog {
             first = used.next;
             pages.giveBack(used);
             pageCount--;
+        }
+        if (size > 0) {
+            noteOldest();
         }
     }
 

@@ -69,6 +69,13 @@ final class Connection extends Client {
 
     private long roomNanos;
 
+    /** Until then a visit would find nothing to do, unless a packet comes or goes, or the desk has news. */
+    private long restsUntilNanos;
+
+    private long restsSinceNanos;
+    private boolean rests;
+    private int visitsSpared;
+
     Connection(Link link, Connections connections) {
         this.link = link;
         this.connections = connections;
@@ -107,6 +114,14 @@ final class Connection extends Client {
 
     void onHeard() {
         heardNanos = connections.nowNanos();
+        endRest();
+    }
+
+    private void endRest() {
+        if (rests) {
+            rests = false;
+            reassuredNanos = roomNanos = connections.nowNanos();
+        }
     }
 
     /** Only under TLS is another try dear. */
@@ -160,9 +175,12 @@ final class Connection extends Client {
         tell(toldScout.code(), toldScout.number(), toldScout.text());
     }
 
+    static boolean isNewsToScouts(Notice advice, Notice before) {
+        return advice.code() != before.code() || (advice.number() == 0) != (before.number() == 0);
+    }
+
     private void updateScout() {
-        Notice advice = connections.adviceToScouts();
-        if (advice.code() != toldScout.code() || (advice.number() == 0) != (toldScout.number() == 0)) {
+        if (isNewsToScouts(connections.adviceToScouts(), toldScout)) {
             answerScout();
         }
     }
@@ -221,6 +239,7 @@ final class Connection extends Client {
     }
 
     private void onSent() {
+        endRest();
         mayHoldBytes = true;
         sentNanos = connections.nowNanos();
         if (!unflushed) {
@@ -274,11 +293,30 @@ final class Connection extends Client {
 
     /** Starts bringing what a {@link #visit} reads into the cache, and returns nothing of use. */
     long touch() {
-        return sentNanos + (session == null ? 0 : session.touch());
+        return restsUntilNanos + (rests || session == null ? 0 : session.touch());
+    }
+
+    /** Most of a crowd is idle at any moment, and a visit fetches half a dozen objects from memory. */
+    boolean sleepsThroughVisit(long newsNanos, long nowNanos) {
+        if (rests && restsSinceNanos - newsNanos > 0 && nowNanos - restsUntilNanos < 0) {
+            visitsSpared++;
+            return true;
+        }
+        endRest();
+        return false;
+    }
+
+    private void restIfIdle(long nowNanos) {
+        rests = !mayHoldBytes && !paused && (isKeptScout() || (accepted && session != null && session.isIdle()));
+        restsSinceNanos = nowNanos;
+        restsUntilNanos = heardNanos + Soup.SILENCE_LIMIT_NANOS;
+        if (accepted && sentNanos + heartbeatNanos - restsUntilNanos < 0) {
+            restsUntilNanos = sentNanos + heartbeatNanos;
+        }
     }
 
     /**
-     * Everything that depends on time alone. Called about twenty times a second.
+     * Everything that depends on time alone. Called about twenty times a second, unless it rests.
      *
      * @param askOthers null unless clients should scout
      */
@@ -297,12 +335,15 @@ final class Connection extends Client {
         } else if (loginRequested) {
             reportAvailability(venueUnavailable, askOthers);
             if (session != null) {
+                session.flow().onVisitsSpared(visitsSpared, nowNanos);
                 session.visit(nowNanos);
             }
             heartbeat(nowNanos);
         } else if (toldScout != null) {
             updateScout();
         }
+        visitsSpared = 0;
+        restIfIdle(nowNanos);
     }
 
     void reportHalt(long haltedAt) {

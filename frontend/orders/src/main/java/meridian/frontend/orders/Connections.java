@@ -64,6 +64,7 @@ final class Connections {
 
     private long nowNanos;
     private long roundNanos;
+    private long newsNanos;
     private long flushedNanos;
     private boolean writesAreLeft;
     /** Those that have closed, and that the round has yet to remove. */
@@ -94,7 +95,7 @@ final class Connections {
         this.zone = zone;
         this.status = status;
         this.nowNanos = nowNanos;
-        roundNanos = nowNanos;
+        roundNanos = newsNanos = nowNanos;
     }
 
     /** As of the start of this cycle, which is close enough for heartbeats and saves a reading for each message. */
@@ -221,6 +222,11 @@ final class Connections {
         return all.isEmpty() ? ROUND_NANOS / 2 : all.size() < FEW ? ROUND_NANOS / 5 : STEP_NANOS;
     }
 
+    /** Something concerns every connection, so those at rest are visited too. */
+    void onNews() {
+        newsNanos = nowNanos;
+    }
+
     void step(Consumer<Connection> visitor) {
         long leftNanos = Math.max(0, roundNanos + ROUND_NANOS - nowNanos);
         int mayRemain = (int) (roundSize * leftNanos / ROUND_NANOS);
@@ -233,7 +239,7 @@ final class Connections {
             if (connection.isClosed()) {
                 ArrayListUtil.fastUnorderedRemove(all, unvisited);
                 closed--;
-            } else {
+            } else if (!connection.sleepsThroughVisit(newsNanos, nowNanos)) {
                 visitor.accept(connection);
             }
         }

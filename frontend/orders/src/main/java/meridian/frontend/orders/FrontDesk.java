@@ -38,6 +38,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     private static final Notice NO_OUTCOMES =
             new Notice(Code.ASK_OTHERS, 0, "this front end cannot tell whether the others give outcomes");
+    private static final Notice TAKES_NOBODY = new Notice(Code.UNAVAILABLE, 0, "this front end takes nobody just now");
     private static final Notice SLOW_LINK = new Notice(Code.CUT_OFF, 0, "this front end's link is slow; go to another");
 
     private final Reception reception;
@@ -61,6 +62,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private boolean cutOff;
     /** What clients are told while other front ends may be better, and do not say. Null otherwise. */
     private Notice askOthers;
+
+    private Notice advised = TAKES_NOBODY;
 
     /** Only while its link is slow. It is gradual, since losing some clients may be enough. */
     private Drain shedding;
@@ -189,6 +192,9 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
             packets = new ClientPackets(connections, sessions);
             listener = reception.listen(network, node.config().serviceAddress(NodeRole.ORDERS), Wire.SOUP, packets);
         }
+        if (hasNewsForEverybody()) {
+            connections.onNews();
+        }
         connections.step(visitor);
         intake.timer().publishEachSecond(nowNanos);
         status.publishFreePlaces(Math.max(0, maxConnections - sessions.size()));
@@ -249,6 +255,17 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         }
     }
 
+    /** Covers all that {@link #visit} passes on. */
+    private boolean hasNewsForEverybody() {
+        Notice before = advised;
+        advised = adviceToScouts();
+        return Connection.isNewsToScouts(advised, before)
+                || health.venueUnavailable()
+                || replicas.disksAreFull()
+                || askOthers != null
+                || sendingAway() != null;
+    }
+
     private void visit(Connection connection) {
         boolean unavailable = health.venueUnavailable() || (connection.accepted() && intake.isClosedTo(connection));
         connection.visit(connections.nowNanos(), unavailable, askOthers);
@@ -265,7 +282,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     private Notice adviceToScouts() {
         if (justWoke() || cutOff || drain != null || site.drain() != null || isFull() || replicas.disksAreFull()) {
-            return new Notice(Code.UNAVAILABLE, 0, "this front end takes nobody just now");
+            return TAKES_NOBODY;
         }
         return health.isPrompt()
                 ? new Notice(Code.AVAILABLE, health.offeredMillis(), "this front end is prompt")

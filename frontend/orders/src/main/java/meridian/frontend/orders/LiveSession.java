@@ -81,6 +81,11 @@ final class LiveSession {
         return flow.unanswered() == 0 && !cursor.isBehind();
     }
 
+    /** Whether it needs no visit until it next sends or is sent something, which may be a heartbeat. */
+    boolean isIdle() {
+        return isSettled() && resent == null && flow.isIdle();
+    }
+
     /** Anything with the right ID gets its outcome from the sequence: only the sequence rejects. */
     void onRequest(DirectBuffer request, int offset, int length) {
         long clientOrderId = Envelope.requestId(request, offset);

@@ -29,6 +29,10 @@ final class RateLimitExcuses {
         earnedNanos = nowNanos;
     }
 
+    boolean areAllSaved() {
+        return left >= SAVED_SECONDS * ordersPerSecond;
+    }
+
     boolean tryUse() {
         if (left < 1) {
             return false;

@@ -232,6 +232,16 @@ final class RequestFlow {
         }
     }
 
+    boolean isIdle() {
+        return waste == 0 && !onProbation && excuses != null && excuses.areAllSaved();
+    }
+
+    void onVisitsSpared(int visits, long nowNanos) {
+        if (visits > 0 && intake.admission().isCalm(nowNanos)) {
+            usualPerVisit *= (float) Math.pow(1 - 1.0 / VISITS_REMEMBERED, visits);
+        }
+    }
+
     void visit(long nowNanos) {
         heldForWasteNanos = waste > Waste.UNITS_PER_PERIOD ? nowNanos : heldForWasteNanos;
         waste = Math.max(0, waste - Waste.UNITS_PER_PERIOD);
