@@ -172,6 +172,10 @@ final class GatewayConnection implements LinkHandler {
                 nowNanos - heardNanos - IDLE_PATIENCE_NANOS, nowNanos - reassuredNanos - OrderEntry.PATIENCE_NANOS);
     }
 
+    boolean isInDoubt(long nowNanos) {
+        return overdueNanos(nowNanos) > 0 || saysToAskOthers();
+    }
+
     void endForSilence(long nowNanos) {
         end("silent for " + (nowNanos - Math.min(heardNanos, reassuredNanos)) / MILLISECONDS.toNanos(1) + " ms");
     }

@@ -25,6 +25,10 @@ public final class Session implements Duty {
     public static final String LEFT_BY_CHOICE = "left by choice";
 
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
+    private static final long WAITING_NANOS = MILLISECONDS.toNanos(100);
+    /** While all is well, nothing about the other gateways is more urgent. */
+    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
+
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
     /** What a stall of this thread counts for. If it were nothing, a thread that keeps stalling would never leave a dead gateway. */
     private static final long SILENCE_PER_STALL_NANOS = MILLISECONDS.toNanos(150);
@@ -61,6 +65,11 @@ public final class Session implements Duty {
     private long cycleNanos;
     /** For this long after the last cycle nothing needed doing, so that much of a gap is no stall. */
     private long quietNanos;
+
+    private long waitNanos;
+    private long reviewedNanos;
+    /** As of the last review. Among thousands of sessions, asking would be a cache miss in every cycle. */
+    private boolean searching;
 
     public Session(ClientNetwork network, Clock clock, SessionConfig config, SessionListener listener) {
         this(network, clock, config, listener, new RequestPool());
@@ -208,9 +217,16 @@ public final class Session implements Duty {
                 connection.reassure(nowNanos);
             }
             connection.keepAlive(nowNanos);
-            gateways.review(connection, ready, paused, nowNanos);
+            if (searching || connection.isInDoubt(nowNanos) || nowNanos - reviewedNanos >= REVIEW_NANOS) {
+                reviewedNanos = nowNanos;
+                gateways.review(connection, ready, paused, nowNanos);
+                searching = gateways.isSearching();
+            }
         }
-        quietNanos = isOwedAnAnswer() || gateways.isSearching() ? 0 : connection.quietNanos(nowNanos);
+        quietNanos = isOwedAnAnswer() || searching ? 0 : connection.quietNanos(nowNanos);
+        // What an outcome releases from the backlog leaves only in the next cycle.
+        boolean onlyWaits = ready && !searching && unanswered.backlog() == 0;
+        waitNanos = onlyWaits ? Math.min(WAITING_NANOS, -connection.overdueNanos(nowNanos)) : 0;
         return connection == null && !closed && logIn(gateways.dialNext(nowNanos)) ? 1 : 0;
     }
 
@@ -236,7 +252,7 @@ public final class Session implements Duty {
     /** From the last {@link #doWork}. A call on the session, or a lost connection, wants another sooner. */
     @Override
     public long idleNanos() {
-        return Math.max(IDLE_NANOS, quietNanos);
+        return Math.max(IDLE_NANOS, Math.max(waitNanos, quietNanos));
     }
 
     /** Logs out at once, without waiting for outcomes. */
