@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * How long a thread with thousands of sockets leaves between looks at them. A read or a write costs about the same for one message as for
- * ten, so a nap pays as far as the same sockets speak again and again (journal/341). A thread that is nearly always busy naps briefly in any
- * case: blocked, it is woken by each sender, and Linux tends to queue it behind that sender while other processors idle (journal/006).
+ * ten, so a nap pays as far as the same sockets speak again and again (journal/341). A thread that is mostly busy naps in any case, and the busier
+ * the longer (journal/532): blocked, it is woken by each sender, and Linux tends to queue it behind that sender while other processors idle (journal/006).
  * With little to do a nap only adds to the wait (journal/247).
  */
 final class CrowdPace {
@@ -47,14 +47,17 @@ final class CrowdPace {
         if (elapsedNanos >= WINDOW_NANOS) {
             double busyShare = 1 - (double) idleNanos / elapsedNanos;
             long payingNanos = LONGEST_PACE_NANOS * repeatedReads / Math.max(1, reads);
-            if (busyShare >= SHARE_WORTH_SAVING && payingNanos > SHORTEST_PACE_NANOS) {
-                paceNanos = payingNanos;
-            } else {
-                paceNanos = busyShare >= BUSY_SHARE ? SHORTEST_PACE_NANOS : 0;
-            }
+            boolean pays = busyShare >= SHARE_WORTH_SAVING && payingNanos > SHORTEST_PACE_NANOS;
+            paceNanos = Math.max(pays ? payingNanos : 0, underPressureNanos(busyShare));
             idleNanos = reads = repeatedReads = 0;
             windowStartNanos = nowNanos;
         }
         return paceNanos;
+    }
+
+    /** Time spent waiting for a processor counts as busy, so this also grows as the machine fills. */
+    private static long underPressureNanos(double busyShare) {
+        double pressure = (busyShare - BUSY_SHARE) / (1 - BUSY_SHARE);
+        return pressure < 0 ? 0 : SHORTEST_PACE_NANOS + (long) (pressure * (LONGEST_PACE_NANOS - SHORTEST_PACE_NANOS));
     }
 }
