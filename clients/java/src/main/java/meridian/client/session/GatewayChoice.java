@@ -141,6 +141,9 @@ final class GatewayChoice {
         }
         if (scouts == null) {
             standby.onEnded(ended);
+            if (ended.wasCrowdedOut()) {
+                network.onSpareLinkCrowdedOut();
+            }
         } else {
             scouts.onEnded(ended, nowNanos);
         }

@@ -34,6 +34,9 @@ public interface ClientNetwork extends AutoCloseable {
         return false;
     }
 
+    /** A server has had no place for such a connection, so this network counts as busy for a while. */
+    default void onSpareLinkCrowdedOut() {}
+
     /** Ends the current or next wait. The one method that any thread may call. */
     void wakeUp();
 

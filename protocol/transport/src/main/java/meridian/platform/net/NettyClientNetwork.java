@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -28,10 +27,6 @@ public class NettyClientNetwork implements ClientNetwork {
     static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     /** With the largest read, this bounds what one busy link can take from a poll. */
     static final int READS_PER_POLL = 4;
-
-    private static final int HANDSHAKES_WHEN_BUSY = 4;
-    /** An older one may be waiting for a server that has frozen. */
-    private static final long RECENT_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -56,7 +51,7 @@ public class NettyClientNetwork implements ClientNetwork {
     private final Buffers buffers = new Buffers();
     private final Set<FramedLink> links = new HashSet<>();
     private final Queue<FramedLink> toConnect = new ArrayDeque<>();
-    private final Set<FramedLink> inHandshake = new LinkedHashSet<>();
+    private final HandshakePace handshakes = new HandshakePace();
     private final Queue<FramedLink> toReport = new ArrayDeque<>();
     private final Set<FramedLink> heldBack = new LinkedHashSet<>();
     private final CrowdPace crowd = new CrowdPace();
@@ -108,8 +103,7 @@ public class NettyClientNetwork implements ClientNetwork {
         FramedLink link = newLink(wire, handler, address, forwarding.apply(address), false);
         toConnect.add(link);
         if (tls.isOn()) {
-            forgetOverHandshakes();
-            inHandshake.add(link);
+            handshakes.onDialled(link);
         }
         return link;
     }
@@ -127,22 +121,12 @@ public class NettyClientNetwork implements ClientNetwork {
 
     @Override
     public boolean isBusyWithHandshakes() {
-        forgetOverHandshakes();
-        return inHandshake.size() >= HANDSHAKES_WHEN_BUSY;
+        return handshakes.isBusy(System.nanoTime());
     }
 
-    /** Only until it is known that there are many, since there may be thousands. */
-    private void forgetOverHandshakes() {
-        int underway = 0;
-        for (Iterator<FramedLink> dialled = inHandshake.iterator();
-                dialled.hasNext() && underway < HANDSHAKES_WHEN_BUSY; ) {
-            FramedLink link = dialled.next();
-            if (link.isOpen() || link.hasEnded() || System.nanoTime() - link.createdNanos() > RECENT_HANDSHAKE_NANOS) {
-                dialled.remove();
-            } else {
-                underway++;
-            }
-        }
+    @Override
+    public void onSpareLinkCrowdedOut() {
+        handshakes.onCrowdedOut(System.nanoTime());
     }
 
     @Override

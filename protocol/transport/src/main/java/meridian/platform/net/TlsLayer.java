@@ -18,6 +18,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class TlsLayer {
     private static final long PEER_HANDSHAKE_MILLIS = 10_000;
 
+    private static final int STEP_BYTES = 24 << 10;
+
     /** A socket whose peer has gone is read even during a pause. */
     private static final int MOST_WAITING_BYTES = 2 * Buffers.LARGEST_READ_BYTES;
 
@@ -160,14 +162,21 @@ final class TlsLayer {
 
         @Override
         public void run() {
+            // The engine wants room for its longest record, which on the heap would be 64 kB of garbage for each step.
+            ByteBuf roomForPlain = Buffers.ALLOCATOR.directBuffer(STEP_BYTES);
+            ByteBuf roomForReply = Buffers.ALLOCATOR.directBuffer(STEP_BYTES);
             try {
                 if (records == null) {
-                    records = new TlsRecords(link.network.tls().newEngine(link), reply);
+                    records = new TlsRecords(link.network.tls().newEngine(link), roomForReply);
                 }
-                records.decrypt(received, plain, reply);
+                records.decrypt(received, roomForPlain, roomForReply);
             } catch (SSLException | RuntimeException e) {
                 failure = e;
             }
+            plain.writeBytes(roomForPlain);
+            reply.writeBytes(roomForReply);
+            roomForPlain.release();
+            roomForReply.release();
             link.network.post(this::finish);
         }
 

@@ -1,0 +1,56 @@
+package meridian.platform.net;
+
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** When a client's thread may begin a handshake that it does not need yet. Each costs both ends as much as a dozen orders (journal/533). */
+final class HandshakePace {
+    private static final int MOST_UNDERWAY = 4;
+    /** An older one may be waiting for a server that has frozen. */
+    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** While the servers are full, each spare connection only displaces another. */
+    private static final long CROWDED_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Set<FramedLink> dialled = new LinkedHashSet<>();
+
+    private long dueNanos = System.nanoTime();
+
+    void onDialled(FramedLink link) {
+        forgetFinished(link.createdNanos());
+        dialled.add(link);
+        waitUntil(link.createdNanos() + SPACING_NANOS);
+    }
+
+    void onCrowdedOut(long nowNanos) {
+        waitUntil(nowNanos + CROWDED_SPACING_NANOS);
+    }
+
+    boolean isBusy(long nowNanos) {
+        if (nowNanos - dueNanos < 0) {
+            return true;
+        }
+        forgetFinished(nowNanos);
+        return dialled.size() >= MOST_UNDERWAY;
+    }
+
+    private void waitUntil(long nanos) {
+        dueNanos = nanos - dueNanos > 0 ? nanos : dueNanos;
+    }
+
+    /** Only until it is known that there are many, since there may be thousands. */
+    private void forgetFinished(long nowNanos) {
+        int underway = 0;
+        for (Iterator<FramedLink> links = dialled.iterator(); links.hasNext() && underway < MOST_UNDERWAY; ) {
+            FramedLink link = links.next();
+            if (link.isOpen() || link.hasEnded() || nowNanos - link.createdNanos() > RECENT_NANOS) {
+                links.remove();
+            } else {
+                underway++;
+            }
+        }
+    }
+}
