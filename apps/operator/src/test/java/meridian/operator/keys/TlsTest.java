@@ -99,6 +99,18 @@ class TlsTest {
     }
 
     @Test
+    void orForASecondAfterAServerHadNoPlaceForASpareLink() {
+        try (Network network = new NettyNetwork(ClusterTls.forClient(cluster))) {
+            long startNanos = System.nanoTime();
+            network.onSpareLinkCrowdedOut();
+            while (network.isBusyWithHandshakes()) {
+                network.poll(10_000_000);
+            }
+            assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(1_000_000_000L);
+        }
+    }
+
+    @Test
     void aPeerPortAdmitsOnlyThisClustersNodes() throws IOException {
         assertThat(isEchoed(Tls.NONE, Wire.PEER)).isFalse();
         assertThat(isEchoed(ClusterTls.forClient(cluster), Wire.PEER)).isFalse();

@@ -10,7 +10,7 @@ class CrowdPaceTest {
     private long nowNanos;
 
     @ParameterizedTest
-    @CsvSource({"10, 1, 0", "25, 1000, 0", "60, 1000, 300", "25, 1, 2000"})
+    @CsvSource({"10, 1, 0", "25, 1000, 0", "50, 1000, 300", "75, 1000, 1150", "25, 1, 2000"})
     void aThreadNapsOnlyWhileItsSocketsKeepItBusyAndLongerIfTheSameOnesDo(int busyPercent, int speakers, int micros) {
         assertThat(paceAfterATenthOfASecondAt(busyPercent, speakers)).isEqualTo(1_000L * micros);
         assertThat(paceAfterATenthOfASecondAt(0, speakers)).isZero();

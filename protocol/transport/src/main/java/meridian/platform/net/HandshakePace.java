@@ -12,17 +12,19 @@ final class HandshakePace {
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long BURST_NANOS = 8 * SPACING_NANOS;
     /** While the servers are full, each spare connection only displaces another. */
     private static final long CROWDED_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Set<FramedLink> dialled = new LinkedHashSet<>();
 
-    private long dueNanos = System.nanoTime();
+    private long dueNanos = System.nanoTime() - BURST_NANOS;
 
     void onDialled(FramedLink link) {
         forgetFinished(link.createdNanos());
         dialled.add(link);
-        waitUntil(link.createdNanos() + SPACING_NANOS);
+        long savedNanos = Math.max(0, Math.min(BURST_NANOS, link.createdNanos() - dueNanos));
+        waitUntil(link.createdNanos() - savedNanos + SPACING_NANOS);
     }
 
     void onCrowdedOut(long nowNanos) {
