@@ -2,6 +2,7 @@ package meridian.client.session;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,6 +15,8 @@ import meridian.protocol.soup.OrderEntry;
 
 /** Decides when a {@link Session} leaves its gateway, and for which. It has all the session's connections but the <em>home</em>, which has the login. */
 final class GatewayChoice {
+    private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ClientNetwork network;
     private final int sessionId;
     private final boolean keepsAStandby;
@@ -87,6 +90,15 @@ final class GatewayChoice {
                 rota.othersThan(home.gateway()).stream().collect(Collectors.partitioningBy(home::hasNeighbour));
         return Stream.concat(byNearness.get(false).stream(), byNearness.get(true).stream())
                 .toList();
+    }
+
+    /** How long the next review can wait, unless a connection has news. */
+    long restNanos(long nowNanos) {
+        return Math.min(until(standby.dueNanos(), nowNanos), until(rebalancing.dueNanos(), nowNanos));
+    }
+
+    private static long until(long dueNanos, long nowNanos) {
+        return dueNanos - nowNanos > 0 ? Math.min(dueNanos - nowNanos, LONGEST_REST_NANOS) : LONGEST_REST_NANOS;
     }
 
     boolean isSearching() {

@@ -58,6 +58,11 @@ final class Rebalancing {
         restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
     }
 
+    /** When it next wants to be polled, if that is in the future. */
+    long dueNanos() {
+        return dueNanos;
+    }
+
     /** Only while the session is being served. */
     void poll(GatewayConnection home, ClientNetwork network, long nowNanos) {
         if (scout != null && !asked && scout.report() == Scouts.Report.PROMPT) {

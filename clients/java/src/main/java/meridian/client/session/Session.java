@@ -26,9 +26,6 @@ public final class Session implements Duty {
 
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
     private static final long WAITING_NANOS = MILLISECONDS.toNanos(100);
-    /** While all is well, nothing about the other gateways is more urgent. */
-    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
-
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
     /** What a stall of this thread counts for. If it were nothing, a thread that keeps stalling would never leave a dead gateway. */
     private static final long SILENCE_PER_STALL_NANOS = MILLISECONDS.toNanos(150);
@@ -67,7 +64,7 @@ public final class Session implements Duty {
     private long quietNanos;
 
     private long waitNanos;
-    private long reviewedNanos;
+    private long reviewNanos;
     /** As of the last review. Among thousands of sessions, asking would be a cache miss in every cycle. */
     private boolean searching;
 
@@ -84,7 +81,7 @@ public final class Session implements Duty {
         this.listener = listener;
         nextResponse = config.firstResponse();
         timeline = config.timeline();
-        cycleNanos = clock.nanoTime();
+        reviewNanos = cycleNanos = clock.nanoTime();
         gateways = new GatewayChoice(
                 network, config, gateway -> new GatewayConnection(this, network, clock, gateway), cycleNanos);
         window = new OrderWindow(cycleNanos);
@@ -217,10 +214,10 @@ public final class Session implements Duty {
                 connection.reassure(nowNanos);
             }
             connection.keepAlive(nowNanos);
-            if (searching || connection.isInDoubt(nowNanos) || nowNanos - reviewedNanos >= REVIEW_NANOS) {
-                reviewedNanos = nowNanos;
+            if (searching || connection.isInDoubt(nowNanos) || nowNanos - reviewNanos >= 0) {
                 gateways.review(connection, ready, paused, nowNanos);
                 searching = gateways.isSearching();
+                reviewNanos = nowNanos + gateways.restNanos(nowNanos);
             }
         }
         quietNanos = isOwedAnAnswer() || searching ? 0 : connection.quietNanos(nowNanos);
@@ -246,6 +243,7 @@ public final class Session implements Duty {
 
     /** This session's next turn may be far off. */
     void onScoutAnswered(long nowNanos) {
+        reviewNanos = cycleNanos;
         gateways.moveIfBetter(connection, nowNanos);
     }
 
@@ -352,6 +350,7 @@ public final class Session implements Duty {
         }
         unanswered.forEachInWindow(this::resend);
         ready = true;
+        reviewNanos = cycleNanos;
         gateways.onLoggedIn(connection, clock.nanoTime());
         connection.pauseReading(paused);
     }
@@ -382,6 +381,7 @@ public final class Session implements Duty {
     }
 
     void onDisconnected(GatewayConnection ended, String reason) {
+        reviewNanos = cycleNanos;
         if (ended != connection) {
             gateways.onEnded(ended, clock.nanoTime());
             return;

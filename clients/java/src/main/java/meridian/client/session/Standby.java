@@ -49,6 +49,11 @@ final class Standby {
         jitter = new SplittableRandom(-sessionId);
     }
 
+    /** When it next wants to be polled, if that is in the future. */
+    long dueNanos() {
+        return dueNanos;
+    }
+
     /** Only while the session is being served. */
     void poll(GatewayConnection home, ClientNetwork network, long nowNanos) {
         if (scout != null) {
