@@ -33,7 +33,7 @@ public final class FixTraders extends ApplicationAdapter {
     private static final int FIX = 2, KINDS_OF_CLIENT = 3;
 
     private static final List<String> PRICES = List.of("100.00", "99.99", "105.00");
-    private static final int MILLIS_BETWEEN_REQUESTS = 50;
+    private static final int MILLIS_TO_SETTLE = 500;
 
     private final int session;
     private final SessionID id;
@@ -56,12 +56,13 @@ public final class FixTraders extends ApplicationAdapter {
         Random random = new Random(Long.parseLong(options.getProperty("seed")));
         int[] serial = {FIX};
         Future<?> trading = Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(
-                () -> traders.forEach(trader -> trader.trade(random, serial[0] += KINDS_OF_CLIENT)), 2000, MILLIS_BETWEEN_REQUESTS, TimeUnit.MILLISECONDS);
+                () -> traders.forEach(trader -> trader.trade(random, serial[0] += KINDS_OF_CLIENT)), 2000,
+                Long.parseLong(options.getProperty("fix_interval_ms")), TimeUnit.MILLISECONDS);
         System.out.println("done");
         System.in.readAllBytes();
 
         trading.cancel(false);
-        Thread.sleep(10 * MILLIS_BETWEEN_REQUESTS);
+        Thread.sleep(MILLIS_TO_SETTLE);
         traders.forEach(trader -> trader.send("q", "11=last-0", "530=7"));
         for (int tenths = 0; tenths < 600 && !traders.stream().allMatch(trader -> trader.hasHadAll); tenths++) Thread.sleep(100);
         output.close();

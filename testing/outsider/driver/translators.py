@@ -1,6 +1,7 @@
 """The processes fail that translate the web API and FIX into the binary protocol. These acts need annex=1 and web=1."""
 # mypy: allow-untyped-decorators
 
+import itertools
 import signal
 from typing import Any
 
@@ -70,4 +71,33 @@ def witnesses_stutter(trial: Any, cluster: Any, network: Any) -> None:
         with trial.outage():
             cluster.pause(cluster("matching"))
             trial.hold(trial.random.uniform(1.2, 2.5))
+        trial.hold(2)
+
+
+@act("fix-orders")
+def clearing_parted_from_desks_in_turn(trial: Any, cluster: Any, network: Any) -> None:
+    """It takes orders that it cannot pass on, until it sends the engines away. The second time the way opens just before that."""
+    for seconds, front_end in itertools.product([6, 3.7], cluster("feeds")):
+        network.part([front_end], cluster("orders"))
+        trial.hold(seconds)
+        network.heal()
+        trial.hold(3)
+
+
+@act("fix-orders")
+def clearing_parted_from_replicas_in_turn(trial: Any, cluster: Any, network: Any) -> None:
+    """Its orders still execute, but it hears none of their reports."""
+    for front_end in cluster("feeds"):
+        network.part([front_end], cluster("matching", "risk"))
+        trial.hold(5)
+        network.heal()
+        trial.hold(4)
+
+
+@act("fix-orders")
+def clearing_stopped_in_turn(trial: Any, cluster: Any, network: Any) -> None:
+    """Engines go on sending while it logs them out."""
+    for front_end in cluster("feeds") * 2:
+        cluster.kill([front_end], signal.SIGTERM)
+        cluster.await_ready(cluster.mend())
         trial.hold(2)

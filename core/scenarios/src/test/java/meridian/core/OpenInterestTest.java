@@ -9,6 +9,7 @@ import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenInterestTest {
     private static final int BOOK = 1;
@@ -36,6 +37,18 @@ class OpenInterestTest {
 
         venue.trade(openRich(200), openRich(201), BOOK, 1, PRICE);
         assertThat(venue.rejection()).isEqualTo(RejectReason.OpenInterestLimit);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K18: the core cannot tell colluders from strangers", withExceptions = AssertionError.class)
+    void norDoAHundredAccountsKeepOthersOut() {
+        for (int pair = 1; pair <= PAIRS; pair++) {
+            venue.trade(openRich(2 * pair), openRich(2 * pair + 1), BOOK, LARGEST, PRICE);
+        }
+
+        venue.trade(openRich(200), openRich(201), BOOK, 1, PRICE);
+
+        assertThat(venue.core.positionSize(200, BOOK)).isEqualTo(1);
     }
 
     @Test
