@@ -17,6 +17,7 @@ from codec import Message, decode
 from market import FOUNDER
 from orders import QUOTE_REFS
 from record import Record
+from web_answers import HISTORY_LOST
 
 DIRECTORY = Path(sys.argv[1])
 PROMOTED_AT, FORK = (json.loads((DIRECTORY / "promotion").read_text())[key] for key in ("at", "fork"))
@@ -132,8 +133,10 @@ def check_list(record: Record, clients: Clients) -> None:
     compare("fills", rows("fills", "sequence", "session_id", "execution_id", "side", "price", "quantity", "fee"),
             [fill | {"who": fill["orderRef"] and fill["who"]} for fill in lost if fill["is"] == "OrderFilled"],
             "sequence", "who", "executionId", "side", "price", "quantity", "fee")
+    # A move between two accounts is one row, for which its credit stands.
+    changes = [each for each in lost if each.get("amount") and each["isCopy"] == "No" and (each["cause"] != "SubAccountTransfer" or each["amount"] > 0)]
     compare("transfers", rows("transfers", "sequence", "kind", "amount"),
-            [change | {"amount": abs(change["amount"])} for change in lost if change.get("amount") and change["isCopy"] == "No"], "sequence", "cause", "amount")
+            [change | {"amount": abs(change["amount"])} for change in changes], "sequence", "cause", "amount")
 
 
 def check_web(record: Record) -> None:
@@ -152,6 +155,27 @@ def check_web(record: Record) -> None:
     record.expect(not made or any(after for _, after in made) and any(each[-1] > PROMOTED_AT for each in times.values()), "turned-away", "the web API")
 
 
+def check_web_is_told(record: Record) -> None:
+    """Each server that serves a key after the loss has told it, and no ID names two things."""
+    answers, streams = ([entry["message"] | {"who": entry["who"]} for entry in record.entries[kind] if entry["at"] > PROMOTED_AT]
+                        for kind in ("answer", "stream refused"))
+    served = {(answer["who"], answer["server"]) for answer in answers if answer.get("retCode") == 0 and answer["verb"] != "cancel"}
+    for what, messages in ("requests", answers), ("streams", streams):
+        told = {(message["who"], message["server"]) for message in messages if message.get("retCode") == HISTORY_LOST}
+        record.counts[f"keys' {what} told of the loss"] = len(told)
+        record.expect(served <= told, "loss-untold", "web", what, served - told)
+    meanings: dict[tuple[str, str], set[str]] = defaultdict(set)
+    for entry in record.entries["answer"]:
+        if order_id := (entry["message"].get("result") or {}).get("orderId"):
+            meanings["order", order_id].add(f"order-{entry['message']['serial']}")
+    for item in (item for entry in record.entries["stream"] for item in entry["message"].get("data", [])):
+        meanings["order", item["orderId"]].add(item.get("orderLinkId"))
+        if "execId" in item:
+            meanings["fill", item["execId"]].add(f"{item['orderId']} {item['execTime']}")
+    ambiguous = [pair for pair in meanings.items() if len(pair[1]) > 1]
+    record.expect(not ambiguous, "id-used-twice", len(ambiguous), ambiguous[:3])
+
+
 def main() -> None:
     clients = Clients(record := Record(DIRECTORY))
     for client in list(clients.before):
@@ -159,6 +183,7 @@ def main() -> None:
             check_resumption(record, clients, client)
     check_list(record, clients)
     check_web(record)
+    check_web_is_told(record)
     record.expect(record.counts["traders that had lost records"], "nothing-lost", "the run proves little")
     record.report("promotion")
 

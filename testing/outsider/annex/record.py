@@ -20,6 +20,7 @@ class Record:
                 self.entries[entry["kind"]].append(entry)
         self.windows = [(kind, int(start), int(end), label.split(" [")[0])
                         for kind, start, end, label in (line.split(" ", 3) for line in (directory / "windows").read_text().splitlines())]
+        self.may_give_up_records = "named_feeds=1" in (directory / "options").read_text().split()
         self.broken: dict[str, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
 

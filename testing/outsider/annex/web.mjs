@@ -30,7 +30,12 @@ function connect(account, server, path, onMessage, onClose) {
     const expires = Date.now() + 30_000;
     socket.say({ op: 'auth', args: [account.key, expires, sign(account, `GET/realtime${expires}`)] });
   });
-  socket.on('message', (text) => (JSON.parse(text).success === false ? socket.close() : onMessage(JSON.parse(text), socket)));
+  socket.on('message', (text) => {
+    const message = JSON.parse(text);
+    if (message.success !== false) return onMessage(message, socket);
+    record('stream refused', account.id, { server, retCode: message.ret_code });
+    return socket.close();
+  });
   socket.on('error', () => {});
   socket.on('close', (status, reason) => {
     clearInterval(pings);

@@ -10,7 +10,7 @@ from codec import Message
 from once import Change, Once
 from record import Record
 
-DUPLICATE, UNKNOWN, TOO_MANY = 110_072, 170_007, 10_006
+DUPLICATE, UNKNOWN, TOO_MANY, HISTORY_LOST = 110_072, 170_007, 10_006, 10_016
 CHANGES = {"create": "entered", "amend": "replaced", "cancel": "cancelled"}
 RETRIED_BY_CCXT_USERS = ("RequestTimeout", "NetworkError", "ExchangeNotAvailable", "RateLimitExceeded", "InvalidNonce")
 
@@ -47,6 +47,8 @@ class WebAnswers:
             is_late = self.record.is_late(answer["sent"], answer["at"]) and not self.record.touches(f"web-{answer['server']}", answer["sent"], answer["at"])
             self.record.expect(not is_late, "web-late", (answer["at"] - answer["sent"]) // 10**6, "ms", answer)
             (self.on_read if answer["verb"] == "realtime" else self.on_outcome)(answer)
+        for entry in self.record.entries["answer"] + self.record.entries["stream refused"]:
+            self.record.expect(entry["message"].get("retCode") != HISTORY_LOST or self.record.may_give_up_records, "loss-invented", entry)
         connections: dict[int, list[Message]] = defaultdict(list)
         for entry in self.record.entries["stream"]:
             connections[entry["number"]].append(entry)

@@ -9,6 +9,7 @@ import json
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -120,6 +121,29 @@ def other_accounts(victim: Key, other: Key, seller: Key) -> None:
     expect(not any(VICTIMS_QUANTITY in stream.communicate()[0] for stream in streams), "and no other stream has, nor one whose auth is out of date")
 
 
+def borrowed_names(victim: Key, others: list[Key]) -> None:
+    """The others are a stranger and a sub-account. They know all of the victim's IDs and cursors, and begin their own key with its session."""
+    time.sleep(2)
+    queries = [f"{path}?category=spot&limit=1" for path in READS]
+    for path in "order/realtime", "order/history", "execution/list", "account/transaction-log":
+        page = victim(path, "category=spot&limit=1")["result"]
+        names = [f"{name}={item[name]}" for item in page["list"] for name in ("orderId", "orderLinkId") if item.get(name)]
+        queries += [f"{path}?category=spot&{name}" for name in [f"cursor={page['nextPageCursor']}", *names, *(f"{name}-0000000000" for name in names)]]
+    balances = [coin["walletBalance"] for coin in victim("account/wallet-balance", "")["result"]["list"][0]["coin"] if coin["coin"] == "USD"]
+    marks = [VICTIMS_QUANTITY, victim.key, *(f"'{balance}'" for balance in balances)]
+    leaks = [query for other in others for query in queries if any(mark in str(other(*query.split("?")).get("result")) for mark in marks)]
+    expect(len(balances) == 1 and not leaks, "no cursor or ID opens another account, not even a parent's", leaks or f"{len(queries)} cases")
+    before, session = victim.open_orders(), victim.key.split("-")[0]
+    for other in others:
+        forged = other._replace(key=f"{session}-{other.key.split('-')[1]}")
+        cases = {"read": forged("account/wallet-balance", ""), "order": forged("order/create", BID)}
+        cases["cancel"] = other("order/cancel", SPOT | {"orderId": before[0]["orderId"]})
+        expect_refused("nor does a key that names another's session", cases)
+        other("order/cancel-all", SPOT)
+        other.talk("trade", 2, other.auth(), forged.auth(), socket_order(SPOT | {"orderId": before[0]["orderId"]}) | {"op": "order.cancel"}).communicate()
+    expect(victim.open_orders() == before, "the owner's order is still as it was")
+
+
 def altered_requests(key: Key, other: Key) -> None:
     before, sound, read = key.open_orders(), key.request("order/create", BID), key.request("order/realtime", "category=spot")
     signature, timestamp = sound.headers["X-BAPI-SIGN"], int(sound.headers["X-BAPI-TIMESTAMP"])
@@ -148,6 +172,15 @@ def replays(key: Key, second: str) -> None:
         (amendment := key.request("order/amend", SPOT | name | {"price": "48100"})).send(key.server)
         key("order/amend", SPOT | name | {"price": "48200"})
         expect_refused(f"a replayed amendment or cancel-all is refused at {which}", {"amend": amendment.send(server), "cancel-all": sweep.send(server)})
+    early = key.request("order/cancel", SPOT | {"orderLinkId": "not-yet"})
+    is_rejected = is_refusal(early.send(key.server))
+    key("order/create", BID | {"orderLinkId": "not-yet"})
+    expect_refused("a rejected request stays rejected", {server: early.send(server) for server in (second, key.server)})
+    expect(is_rejected and "not-yet" in str(key.open_orders()), "although it could now be carried out")
+    amendment = key.request("order/amend", SPOT | {"orderLinkId": "not-yet", "price": "48100"})
+    with ThreadPoolExecutor(8) as pool:
+        codes = [answer["retCode"] for answer in pool.map(amendment.send, [key.server, second] * 4)]
+    expect(codes.count(0) == 1, "of copies that reach both servers at once, one is carried out", codes)
 
 
 def bad_input(key: Key) -> None:
@@ -231,6 +264,8 @@ def main(venue: Venue) -> None:
     venue.start("second-server", venue.launcher, "web", "-c", venue.directory, "--session", 13, "--port", second.split(":")[1])
     within(60, lambda: owner._replace(server=second)("order/realtime", "category=spot")["retCode"] == 0)
     other_accounts(owner, other, seller)
+    venue("open-sub-account", 111, "--parent", 11)
+    borrowed_names(owner, [other, create(111, "--trade")])
     altered_requests(owner, other)
     replays(owner, second)
     bad_input(owner)
