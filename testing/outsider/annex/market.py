@@ -9,7 +9,7 @@ from codec import Message
 SECOND = 10**9
 PASSWORD = "outsider"
 MARGIN, CASH, COIN = 1, 101, 102
-MID, WALL = 10_000, 10_500
+MID, WALL, MOST_QUANTITY = 10_000, 10_500, 10**12
 # Every order on TAGGED buys a quantity of its own, so the public feed shows how often each was entered. Only auctions trade on CALLED.
 SPOT, PERPETUAL, CALLED, TAGGED, NARROW = BOOKS = 501, 502, 503, 504, 505
 # The band of NARROW is less than its tick, so it has the least width.
@@ -36,8 +36,8 @@ def book_set(*books: int) -> str:
 
 def terms(book: int, tick: int = 1) -> Message:
     """The perpetual is free of fees, because the main load's checker accounts for all fees in the margin asset."""
-    common = {"instrumentId": book, "tickSize": tick, "lotSize": 1, "maxPrice": 100_000, "maxQuantity": 10**10, "maxNotional": 10**17, "bandBps": 5000,
-              "indexStepBps": 500}
+    common = {"instrumentId": book, "tickSize": tick, "lotSize": 1, "maxPrice": 100_000, "maxQuantity": MOST_QUANTITY, "maxNotional": 10**17,
+              "bandBps": 5000, "indexStepBps": 500}
     if book == NARROW:
         common |= {"tickSize": NARROW_TICK, "bandBps": 1}
     if book != PERPETUAL:
@@ -51,7 +51,7 @@ def opening() -> list[Message]:
         credential = bytes(16) + hashlib.sha256(bytes(16) + PASSWORD.encode()).digest()
         return {"is": "OpenSession", "sessionId": number, "kind": kind, "accountId": account, "burst": 1, "credential": credential.decode("latin-1")}
 
-    requests: list[Message] = [{"is": "ListAsset", "assetId": CASH, "decimals": 6, "symbol": "CASH"},
+    requests: list[Message] = [{"is": "ListAsset", "assetId": CASH, "decimals": 4, "symbol": "CASH"},
                                {"is": "ListAsset", "assetId": COIN, "decimals": 4, "symbol": "COIN"},
                                session(OPERATOR, "Operator"), session(PRICE_FEED, "PriceFeed")]
     for book, symbol in zip(BOOKS, ["SPOT", "ANNEX-PERP", "CALLED", "TAGGED", "NARROW"]):

@@ -15,7 +15,6 @@ from streams import Streams
 CUSTODY, MARKETS, MEMBERS, SUPERVISION, PLATFORM = 1, 2, 4, 8, 16
 ROLES = {"Deposit": CUSTODY, "Withdraw": CUSTODY, "SetFeeTier": MARKETS, "SetAccountTier": MEMBERS, "FreezeWithdrawals": SUPERVISION,
          "SetInstrumentStatus": MARKETS | SUPERVISION, "SetWitness": PLATFORM, "SetRoles": 0}
-ATOMS_PER_UNIT = 100
 
 
 def roles_for(request: Message) -> int:
@@ -99,7 +98,7 @@ class Terms:
         taker = self.rate(fills["Taker"])
         for fill, rate in (fills["Taker"], taker), (fills["Maker"], max(self.rate(fills["Maker"]), -taker)):
             self.counts["fees lowered by a tier"] += rate < self.listed_rate(fill)
-            due = int(Fraction(fill["price"] * fill["quantity"] * ATOMS_PER_UNIT * rate, 10_000))
+            due = int(Fraction(fill["price"] * fill["quantity"] * rate, 10_000))
             self.expect(fill["fee"] == due, "wrong-fee", fill, "but due:", due)
 
     def rate(self, fill: Message) -> int:

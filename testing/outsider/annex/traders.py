@@ -142,7 +142,7 @@ class Tagged:
         self.buyers, self.seller = [Session(venue, session) for session in market.TAGGERS], Session(venue, market.SELLER)
         self.serials, self.sales = itertools.count(3 + market.BINARY, len(market.KINDS_OF_CLIENT)), itertools.count()
         self.sent: list[Message] = []
-        self.seller.send(order(TAGGED, "Sell", WALL, 10**10) | {"deadline": 0})
+        self.seller.send(order(TAGGED, "Sell", WALL, market.MOST_QUANTITY) | {"deadline": 0})
 
     def buy(self) -> None:
         dice = random.randrange(10)
@@ -158,7 +158,7 @@ class Tagged:
 
     def sell(self) -> None:
         if not self.seller.pending:
-            self.seller.send(order(TAGGED, "Sell", MID - 100, 1 if next(self.sales) % 4 else 10**10, "ImmediateOrCancel"))
+            self.seller.send(order(TAGGED, "Sell", MID - 100, 1 if next(self.sales) % 4 else market.MOST_QUANTITY, "ImmediateOrCancel"))
 
 
 async def keep(action: Callable[[], object], per_second: float, *sessions: Session) -> None:
