@@ -17,6 +17,7 @@ The manual had 112,000 words, and no page said in plain words how an order, marg
 ## What running the pages found
 
 - The example clients could not read the addresses that `up` prints, because they wanted commas.
+- The page on adding rules named two of the five modules that need the new jar, and had no step for a test or for the schema's version. With those steps, a scratch version 3 passed its own test and the recorded histories.
 - The page on deploying named the archive of 0.3.0.
 
 ## Runs that the manual used to report
