@@ -1,0 +1,167 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
+
+/** Runs the tests in testing/ccxt against a local venue, and does to the venue what they ask. */
+final class Ccxt {
+    private static final Path SCRIPTS = Path.of("../../testing/ccxt");
+    private static final String COMMAND = "meridian ";
+    private static final String KILL = "meridian kill ";
+    private static final String FIX_LOGIN = "meridian fix-login ";
+    private static final Pattern SECRET = Pattern.compile("\"(?:secret|password)\" : \"([^\"]+)\"");
+
+    private final List<String> secrets = new ArrayList<>();
+    private final Path directory;
+    private final String url;
+    private final List<String> webCommand;
+
+    /** @param webCommand starts another web server */
+    Ccxt(Path directory, String url, List<String> webCommand) throws IOException {
+        this.directory = directory;
+        this.url = url;
+        this.webCommand = webCommand;
+        secrets.add(Files.readString(directory.resolve("api-keys.master")).strip());
+    }
+
+    /** Skips the test if Node or ccxt is missing. */
+    static String node() {
+        String node = Tools.findOrSkip("node", "the web API").getPath();
+        assumeTrue(
+                Files.exists(SCRIPTS.resolve("node_modules")), "it needs 'npm ci' in testing/ccxt, which .ci/run does");
+        return node;
+    }
+
+    static List<String> webCommand(Path cluster, String... options) {
+        return Stream.concat(
+                        Stream.of(
+                                ProcessHandle.current().info().command().orElseThrow(),
+                                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                                "-cp",
+                                System.getProperty("java.class.path"),
+                                Main.class.getName(),
+                                "web",
+                                "--session=10",
+                                "--port=0",
+                                "--cluster=" + cluster),
+                        Stream.of(options))
+                .toList();
+    }
+
+    /** Those that no file may have. */
+    List<String> secrets() {
+        return secrets;
+    }
+
+    void run(String name) throws Exception {
+        List<String> command =
+                new ArrayList<>(List.of(node(), SCRIPTS.resolve(name).toString(), url));
+        command.addAll(webCommand);
+        ProcessBuilder launch = new ProcessBuilder(command).redirectErrorStream(true);
+        if (url.startsWith("https")) {
+            launch.environment()
+                    .put(
+                            "NODE_EXTRA_CA_CERTS",
+                            directory.resolve("keys/authorities/nodes.pem").toString());
+        }
+        Process script = launch.start();
+        CompletableFuture.delayedExecutor(4, TimeUnit.MINUTES).execute(() -> end(script));
+        try {
+            String output = String.join("\n", obey(script));
+
+            String log = Files.readString(directory.resolve("logs/web.log"));
+            assertThat(script.waitFor()).as(output + log).isZero();
+            assertThat(log).doesNotContain("ERROR", "\tat ");
+            assertNoFileHasASecret(directory.resolve("logs"));
+            assertNoFileHasASecret(directory.resolve("history-1"));
+        } finally {
+            end(script);
+        }
+    }
+
+    private static void end(Process script) {
+        if (script.isAlive()) {
+            script.descendants().forEach(ProcessHandle::destroyForcibly);
+            script.destroyForcibly();
+        }
+    }
+
+    private void assertNoFileHasASecret(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            assertThat(files.filter(Files::isRegularFile))
+                    .isNotEmpty()
+                    .allSatisfy(file -> assertThat(file)
+                            .content(StandardCharsets.ISO_8859_1)
+                            .doesNotContain(secrets));
+        }
+    }
+
+    private List<String> obey(Process script) throws IOException {
+        List<String> output = new ArrayList<>();
+        try (BufferedReader lines = script.inputReader()) {
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                output.add(line);
+                if (line.startsWith(KILL)) {
+                    kill(line.substring(KILL.length()));
+                } else if (line.startsWith(FIX_LOGIN)) {
+                    script.outputWriter().append(fixLogin(Integer.parseInt(line.substring(FIX_LOGIN.length()))));
+                } else if (line.startsWith(COMMAND)) {
+                    String command = line.substring(COMMAND.length())
+                            .replace("PLACE", directory.resolveSibling("backup").toString());
+                    String answer = Shell.succeedInTime(directory, command);
+                    SECRET.matcher(answer).results().forEach(secret -> secrets.add(secret.group(1)));
+                    script.outputWriter().append(answer.replace('\n', ' '));
+                } else {
+                    continue;
+                }
+                script.outputWriter().append('\n').flush();
+            }
+        }
+        return output;
+    }
+
+    private String fixLogin(int sessionId) {
+        try (LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
+            InetSocketAddress port =
+                    cluster.config().serviceAddresses(NodeRole.CLEARING).get(0);
+            return port.getHostString() + " " + port.getPort() + " "
+                    + cluster.passwords().of(sessionId);
+        }
+    }
+
+    private void kill(String victim) {
+        try (LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
+            switch (victim) {
+                case "every node" ->
+                    cluster.config()
+                            .nodes()
+                            .forEach(node -> cluster.process(node.name()).kill());
+                case "every disk" -> cluster.config().nodes().forEach(node -> cluster.wipe(node.name()));
+                case "leader" ->
+                    cluster.process(cluster.cluster()
+                                    .awaitLeader(Duration.ofMinutes(1))
+                                    .node()
+                                    .name())
+                            .kill();
+                default -> cluster.process(victim).kill();
+            }
+        }
+    }
+}

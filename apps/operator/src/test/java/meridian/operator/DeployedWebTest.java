@@ -1,0 +1,104 @@
+package meridian.operator;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.history.sql.Database;
+import meridian.history.sql.Sql;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.Keys;
+import meridian.platform.config.DatabaseFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The web server as docs/web-server.md deploys it: over HTTPS, with only the files and the rights in PostgreSQL that the page lists. */
+class DeployedWebTest {
+    private static final Path AUTHORITY = Path.of("keys/authorities/nodes.pem");
+
+    @TempDir
+    private Path home;
+
+    @Test
+    void theReleasedCcxtTradesAndReadsTheHistory() throws Exception {
+        Ccxt.node();
+        Path venue = home.resolve("venue");
+        Shell.succeed(venue, "up --tls --base-port 0 --nodes sequencer=1,relay=1,matching=1,risk=1");
+        try (LocalCluster cluster = LocalCluster.attach(venue, any -> Launch.supervised())) {
+            Keys.Identity identity = cluster.config().keys().orElseThrow().node("history-1");
+            try (Postgres postgres = new Postgres(identity)) {
+                postgres.start();
+                Files.writeString(venue.resolve("history.toml"), postgres.settings(AUTHORITY));
+                cluster.process("history-1").kill();
+                Shell.succeed(venue, "up");
+                Shell.succeed(venue, "await-ready history-1");
+                makeReader(venue);
+                trade(
+                        venue,
+                        Ccxt.webCommand(
+                                install(venue),
+                                "--certificate=" + identity.certificate(),
+                                "--key=" + identity.privateKey()));
+            }
+        } finally {
+            Shell.on(venue, "down --erase");
+        }
+    }
+
+    private static void makeReader(Path venue) throws IOException, SQLException {
+        String page = Files.readString(Path.of("../../docs/web-server.md"));
+        try (Sql sql =
+                Database.of(DatabaseFile.read(venue.resolve("history.toml"))).connectToMaintain()) {
+            for (String statement :
+                    page.split("```(sql)?", -1)[1].strip().lines().toList()) {
+                sql.update(statement.replace("...", "reader"));
+            }
+            sql.commit();
+        }
+    }
+
+    private Path install(Path venue) throws IOException {
+        Path server = home.resolve("server");
+        Files.createDirectories(server.resolve(AUTHORITY).getParent());
+        for (String file : List.of("cluster.toml", "api-keys.master", AUTHORITY.toString())) {
+            Files.copy(venue.resolve(file), server.resolve(file));
+        }
+        Files.write(
+                server.resolve("passwords"),
+                Files.readAllLines(venue.resolve("passwords")).stream()
+                        .filter(line -> line.startsWith("10="))
+                        .toList());
+        Files.writeString(
+                server.resolve("history.toml"),
+                Files.readString(venue.resolve("history.toml"))
+                        .replace("\"meridian\"", "\"web\"")
+                        .replace(Postgres.PASSWORD, "reader"));
+        return server;
+    }
+
+    private void trade(Path venue, List<String> webCommand) throws Exception {
+        Path address = home.resolve("address");
+        Process server = new ProcessBuilder(Stream.concat(webCommand.stream(), Stream.of("--address-file=" + address))
+                        .toList())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        venue.resolve("logs/web.log").toFile()))
+                .start();
+        try {
+            Await.until(
+                    "the web server",
+                    Duration.ofMinutes(1),
+                    () -> Await.unless(address.toFile().length() > 0, "it has no address"));
+            Ccxt ccxt = new Ccxt(venue, Files.readString(address), webCommand);
+            ccxt.run("private.test.js");
+            ccxt.run("public.test.js");
+        } finally {
+            server.destroyForcibly();
+        }
+    }
+}
