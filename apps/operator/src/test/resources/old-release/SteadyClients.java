@@ -1,11 +1,14 @@
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import meridian.client.Order;
@@ -33,6 +36,8 @@ public final class SteadyClients {
 
     private static final Set<String> SHED = Set.of("Overloaded", "DeadlinePassed");
     private static final Map<String, Long> REJECTIONS = new ConcurrentHashMap<>();
+    private static final Duration NOTABLE_WAIT = Duration.ofMillis(300);
+    private static final Map<Instant, Long> LONG_WAITS_MILLIS = new ConcurrentSkipListMap<>();
 
     private static ClusterConfig cluster;
     private static Passwords passwords;
@@ -66,7 +71,12 @@ public final class SteadyClients {
                     .client
                     .place(Order.limit(BTC_USD, side, 6_000_000, 50_000 + orders / 2 % 100))
                     .whenComplete((accepted, failure) -> {
-                        longestNanos.accumulateAndGet(System.nanoTime() - dueNanos, Math::max);
+                        long waitNanos = System.nanoTime() - dueNanos;
+                        longestNanos.accumulateAndGet(waitNanos, Math::max);
+                        if (waitNanos > NOTABLE_WAIT.toNanos()) {
+                            Instant due = Instant.now().minusNanos(waitNanos).truncatedTo(ChronoUnit.SECONDS);
+                            LONG_WAITS_MILLIS.merge(due, waitNanos / 1_000_000, Math::max);
+                        }
                         refused.addAndGet(RejectedException.isRefusal(failure) ? 1 : 0);
                     });
         }
@@ -80,8 +90,8 @@ public final class SteadyClients {
         check("most orders traded", one.fills.size() > orders / 4, true);
         check("only shedding in " + REJECTIONS, SHED.containsAll(REJECTIONS.keySet()), true);
         System.out.printf(
-                "all is well: %d ms was the longest wait, of %d orders; %d were refused, and these rejected: %s%n",
-                longestNanos.get() / 1_000_000, orders, refused.get(), REJECTIONS);
+                "all is well: %d ms was the longest wait, of %d orders; %d were refused, and these rejected: %s. Long waits began at %s%n",
+                longestNanos.get() / 1_000_000, orders, refused.get(), REJECTIONS, LONG_WAITS_MILLIS);
         System.exit(0);
     }
 

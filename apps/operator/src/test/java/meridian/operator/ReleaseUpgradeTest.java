@@ -25,6 +25,7 @@ import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -47,7 +48,8 @@ class ReleaseUpgradeTest {
 
     @Test
     @Timeout(1_200)
-    void theVenueMovesToTheNextClusterVersionAndBackWhileItTrades(@TempDir Path directory) throws IOException {
+    void theVenueMovesToTheNextClusterVersionAndBackWhileItTrades(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         start(directory, lastRelease());
         outside.startSteadyClients(Integer.getInteger("upgrade.rate", 50));
 

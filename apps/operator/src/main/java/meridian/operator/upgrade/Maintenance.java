@@ -41,7 +41,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
 
     /**
      * Waits until the others can do without the node, claims it, and moves its leadership or its sessions to them. If that
-     * fails, the node is put back in service.
+     * fails, the node is put back in service. A replica gets a snapshot to start from.
      */
     public void drain(NodeConfig node) {
         drain(node, "drain");
@@ -160,6 +160,8 @@ public record Maintenance(Cluster cluster, Duration patience) {
         } else if (node.has(NodeRole.ORDERS) && (status.ready() || status.number("sessions") > 0)) {
             long seconds = 1 + status.number("sessions") / SESSIONS_MOVED_PER_SECOND;
             cluster.action(node, "drain", Map.of("seconds", seconds));
+        } else if (node.isReplica() && status.ready()) {
+            new RestartSnapshot(cluster, node).take();
         }
     }
 
@@ -185,7 +187,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
     }
 
     /** Asks for a snapshot and returns the sequence number that it will come after. */
-    public long requestSnapshot() {
+    private long requestSnapshot() {
         List<NodeStatus> replicas = cluster.statuses(cluster.config().nodes(NodeRole.MATCHING));
         NodeStatus replica = replicas.stream()
                 .filter(NodeStatus::ready)

@@ -28,25 +28,6 @@ import meridian.platform.NodeRole;
  */
 public final class RollingUpgrade {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-    /** Beyond this many messages, a restarted replica spends longer replaying than a new snapshot takes. */
-    private static final long SNAPSHOT_AGE_MESSAGES = 500_000;
-    /** Each takes about three cores while it starts. */
-    private static final int SPARES_ALONGSIDE = 2;
-    /** A bad binary shows itself first where no order depends on it. A node goes with the last of its roles. */
-    private static final List<NodeRole> ORDER = List.of(
-            NodeRole.HISTORY,
-            NodeRole.RISK,
-            NodeRole.MARKETDATA,
-            NodeRole.DROPCOPY,
-            NodeRole.SNAPSHOTTER,
-            NodeRole.QUERIES,
-            NodeRole.FEEDS,
-            NodeRole.CLEARING,
-            NodeRole.MATCHING,
-            NodeRole.GATEWAY,
-            NodeRole.ORDERS,
-            NodeRole.RELAY,
-            NodeRole.SEQUENCER);
 
     private final LocalCluster local;
     private final Cluster cluster;
@@ -54,7 +35,6 @@ public final class RollingUpgrade {
     private final Distribution target;
     private final String targetBuild;
     private final Consumer<String> progress;
-    private long snapshotRequestedAt;
 
     public RollingUpgrade(LocalCluster local, Distribution target, Consumer<String> progress) {
         this.local = local;
@@ -95,7 +75,7 @@ public final class RollingUpgrade {
         int replaced = 0;
         for (int done = 0; !waiting.isEmpty(); ) {
             long startNanos = System.nanoTime();
-            List<NodeConfig> group = maintenance.safety().nextToStop(waiting, SPARES_ALONGSIDE);
+            List<NodeConfig> group = maintenance.safety().nextToStop(waiting, RollOrder.SPARES_ALONGSIDE);
             replaced += replace(group);
             maintenance.endClaimsBy(StopClaims.UPGRADE);
             waiting.removeAll(group);
@@ -117,14 +97,10 @@ public final class RollingUpgrade {
                         || now.sequencers().contains(status))
                 .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
                 .sorted(Comparator.comparing(NodeStatus::ready)
-                        .thenComparing(status -> placeInOrder(status.node()))
+                        .thenComparing(status -> RollOrder.placeOf(status.node()))
                         .thenComparing(NodeStatus::leads))
                 .map(NodeStatus::node)
                 .toList();
-    }
-
-    private static int placeInOrder(NodeConfig node) {
-        return node.roles().stream().mapToInt(ORDER::indexOf).max().orElseThrow();
     }
 
     /** After a rollback, an older binary can start only from a snapshot that spares it the newer rules' history. */
@@ -137,7 +113,7 @@ public final class RollingUpgrade {
                 .orElse(0);
         if (maintenance.newestSnapshot() < lastSwitch) {
             progress.accept("Taking a snapshot after the last switch, at " + lastSwitch);
-            snapshotRequestedAt = maintenance.takeSnapshot();
+            maintenance.takeSnapshot();
         }
         if (lastSwitch > 0) {
             maintenance.awaitHistoryThrough(maintenance.newestSnapshot());
@@ -172,10 +148,6 @@ public final class RollingUpgrade {
     }
 
     private void stop(NodeConfig node, LocalProcess process) {
-        NodeStatus status = cluster.status(node);
-        if (status.ready()) {
-            keepSnapshotFresh(status);
-        }
         // A node that answers but is not ready may still be what a quorum hangs on.
         if (process.isAlive()) {
             maintenance.drain(node, StopClaims.UPGRADE);
@@ -187,11 +159,5 @@ public final class RollingUpgrade {
         progress.accept(node.name() + " failed on " + targetBuild + "; giving it its old build back");
         local.process(node.name()).kill();
         local.start(node.name(), before);
-    }
-
-    private void keepSnapshotFresh(NodeStatus next) {
-        if (next.node().isReplica() && next.sequence() - snapshotRequestedAt > SNAPSHOT_AGE_MESSAGES) {
-            snapshotRequestedAt = maintenance.requestSnapshot();
-        }
     }
 }

@@ -16,6 +16,9 @@ import meridian.protocol.version.KnownVersions;
 
 /** Whether the venue keeps trading without one node, judged from what all nodes say about themselves. */
 public record StopSafety(List<NodeStatus> statuses) {
+    /** At peak these records are 50 ms. */
+    private static final long MOST_ADDED_BACKLOG = 15_000;
+
     /** Why the others could not carry on, even if the node were drained. */
     public Optional<String> whyNeeded(NodeConfig node) {
         Predicate<NodeStatus> lost = lostWith(node);
@@ -40,7 +43,8 @@ public record StopSafety(List<NodeStatus> statuses) {
                 // A roll is run from the release that it installs.
                 .or(() -> whyNoReplicaCouldRun(Core.newestRules()).filter(why -> node.isReplica()))
                 .or(() -> whyNoNodeCouldRun(KnownVersions.ALL.newest()))
-                .or(() -> whyAFrontEndStalls(lost));
+                .or(() -> whyAFrontEndStalls(lost))
+                .or(() -> whyOrdersWouldWait(lost));
     }
 
     /** Why it should not be stopped this moment. */
@@ -226,6 +230,26 @@ public record StopSafety(List<NodeStatus> statuses) {
             }
         }
         return Optional.empty();
+    }
+
+    /** A witness is ready from half a second behind. Orders would wait that long if the majority then came to need it. */
+    private Optional<String> whyOrdersWouldWait(Predicate<NodeStatus> lost) {
+        List<NodeStatus> ready = witnesses().stream()
+                .filter(NodeStatus::ready)
+                .sorted(Comparator.comparingLong(StopSafety::backlog))
+                .toList();
+        int others = NodeStatus.witnessIds(statuses).size() / 2;
+        return ready.stream()
+                .filter(lost.negate())
+                .skip(others)
+                .findFirst()
+                .filter(needed -> backlog(needed) - backlog(ready.get(others)) > MOST_ADDED_BACKLOG)
+                .map(needed ->
+                        "orders would wait for " + needed.name() + ", which is " + backlog(needed) + " records behind");
+    }
+
+    private static long backlog(NodeStatus replica) {
+        return Math.max(0, replica.number("head") - replica.sequence());
     }
 
     private static String troubles(List<NodeStatus> nodes, Predicate<NodeStatus> lost) {

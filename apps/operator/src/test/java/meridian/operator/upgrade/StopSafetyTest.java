@@ -46,6 +46,21 @@ class StopSafetyTest {
     }
 
     @Test
+    void aWitnessStaysUntilTheOneThatHasJustComeBackIsLevelWithIt() {
+        List<String> witnesses = cluster.nodes(NodeRole.MATCHING).stream().map(NodeConfig::name).toList();
+        witnesses.forEach(name -> json(name).put("head", 1_000_000).put("sequence", 950_000));
+        json(witnesses.get(0)).put("sequence", 860_000);
+
+        assertThat(verdict(witnesses.get(1)))
+                .isEqualTo("orders would wait for " + witnesses.get(0) + ", which is 140000 records behind");
+        assertThat(verdict(witnesses.get(0))).isEqualTo("may stop");
+        assertThat(verdict("orders-b")).isEqualTo("may stop");
+
+        json(witnesses.get(0)).put("sequence", 945_000);
+        assertThat(verdict(witnesses.get(1))).isEqualTo("may stop");
+    }
+
+    @Test
     void theLeaderAndABusyFrontEndMustBeDrained() {
         json("sequencer-a")
                 .put("leader", 1)

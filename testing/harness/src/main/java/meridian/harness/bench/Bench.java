@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.RunClock;
 import meridian.harness.machines.Bundle;
@@ -144,14 +143,7 @@ public final class Bench {
                     workspace.evidence(),
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
-            Report report = new Run(
-                            workload,
-                            workspace,
-                            testbed,
-                            load,
-                            new DeclaredOutages(options.outages),
-                            options.faults,
-                            this::progress)
+            Report report = new Run(workload, workspace, testbed, load, options, this::progress)
                     .perform(operatorPassword, Setup.of(testbed.cluster().config(), this::unusualFlags));
             publish(report, workspace);
             return report;

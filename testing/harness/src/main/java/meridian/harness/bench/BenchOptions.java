@@ -29,6 +29,13 @@ public final class BenchOptions {
     @Option(names = "--keep", description = "Keep the nodes' logs even if the run passes.")
     boolean keep;
 
+    // Ends a long run sooner: at peak the check otherwise takes nearly as long again as the phases. It is off because
+    // the
+    // checker then takes processors from the venue. Turn it on where the benchmark has a machine of its own
+    // (journal/550).
+    @Option(names = "--check-meanwhile", description = "Let the checker work during the phases too.")
+    boolean checkMeanwhile;
+
     // Tests the venue as it is deployed; it gains no speed. It is off because one machine cannot carry both ends of TLS
     // at peak: failover.toml then had 398,855 late outcomes. Turn it on to test handshakes, keys and moves
     // (journal/032, journal/bugs/P3).
@@ -93,6 +100,13 @@ public final class BenchOptions {
             description =
                     "Leave the workload's faults to be made from outside. The file has a line for each, with the time at which it began, in seconds since the Unix epoch. Read after the phases.")
     Path faults;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "SECONDS",
+            description =
+                    "Begin the phases at this time, in seconds since the Unix epoch. Default: once the books are filled.")
+    Long startAt;
 
     @Option(
             names = "--load-processes",

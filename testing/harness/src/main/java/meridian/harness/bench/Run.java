@@ -1,7 +1,6 @@
 package meridian.harness.bench;
 
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,6 +34,7 @@ import meridian.harness.watch.Monitor;
 import meridian.harness.watch.SequenceCopy;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Workload;
+import meridian.operator.OperatorException;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -62,10 +62,7 @@ final class Run {
     private final Testbed testbed;
     private final LoadGenerator load;
     private final DeclaredOutages declaredOutages;
-
-    /** Null if the benchmark makes the faults itself. */
-    private final Path outsideFaults;
-
+    private final BenchOptions options;
     private final Consumer<String> progress;
     private final Passwords passwords = Passwords.random();
 
@@ -74,11 +71,10 @@ final class Run {
             Workspace workspace,
             Testbed testbed,
             LoadGenerator load,
-            DeclaredOutages declaredOutages,
-            Path outsideFaults,
+            BenchOptions options,
             Consumer<String> progress) {
-        this.outsideFaults = outsideFaults;
-        this.declaredOutages = declaredOutages;
+        this.options = options;
+        declaredOutages = new DeclaredOutages(options.outages);
         this.workload = workload;
         this.workspace = workspace;
         this.testbed = testbed;
@@ -106,16 +102,18 @@ final class Run {
     private Observations trade(String operatorPassword, SequenceCopy sequence) throws Exception {
         try (Monitor monitor = new Monitor(testbed, load.processes());
                 OperatorClient operator = connect(Market.OPERATOR_SESSION, operatorPassword);
-                Faults faults = new Faults(workload, testbed, monitor, operator, outsideFaults, progress)) {
+                Faults faults = new Faults(workload, testbed, monitor, operator, options.faults, progress)) {
             progress.accept("opening the market");
             new Opening(workload, passwords, operator).open();
             try (IndexFeed index = new IndexFeed(
                     workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)))) {
                 long recordedAfter = prepare(faults);
 
-                sequence.suspendChecking();
+                if (!options.checkMeanwhile) {
+                    sequence.suspendChecking();
+                }
                 System.gc(); // Or the checker's young objects would be moved in mid-run, by a thread for every core.
-                long startNanos = RunClock.now() + STARTING_SIGNAL_NANOS;
+                long startNanos = awaitStart();
                 progress.accept("trading for " + workload.seconds() + " s");
                 index.startTimeline(startNanos);
                 monitor.startCounting(nanos -> timeline.isMeasured(nanos - startNanos));
@@ -126,7 +124,7 @@ final class Run {
                 long stolenMillis = HostSteal.millis() - stolenBefore;
                 openings.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
                 List<FaultOutcome> outcomes = faults.outcomes();
-                if (declaredOutages.file() != null || outsideFaults != null) {
+                if (declaredOutages.file() != null || options.faults != null) {
                     faults.awaitEveryReplica();
                 }
 
@@ -150,6 +148,18 @@ final class Run {
                         evidence, measurements, monitor, faults, outcomes, lagJudge, startNanos, stolenMillis);
             }
         }
+    }
+
+    /** Returns when the phases are to begin, which is in a moment. */
+    private long awaitStart() throws InterruptedException {
+        long soonestNanos = RunClock.now() + STARTING_SIGNAL_NANOS;
+        long startNanos = options.startAt == null ? soonestNanos : TimeUnit.SECONDS.toNanos(options.startAt);
+        if (startNanos < soonestNanos) {
+            throw new OperatorException("the books were filled "
+                    + (1 + TimeUnit.NANOSECONDS.toSeconds(soonestNanos - startNanos)) + " s too late for --start-at");
+        }
+        RunClock.sleepUntil(startNanos - STARTING_SIGNAL_NANOS);
+        return startNanos;
     }
 
     /** Returns the number up to which the sequence is unrecorded history. */
