@@ -1,8 +1,12 @@
 package meridian.operator.upgrade;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
@@ -10,6 +14,8 @@ import meridian.platform.NodeRole;
 public final class RollOrder {
     /** Each takes about three cores while it starts. */
     static final int SPARES_ALONGSIDE = 2;
+
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
 
     /** A bad binary shows itself first where no order depends on it. */
     private static final List<NodeRole> ROLES = List.of(
@@ -35,13 +41,22 @@ public final class RollOrder {
     }
 
     /** A roll of every node. It depends only on the cluster file and on who the witnesses are, so all who ask get the same. */
-    public static List<List<NodeConfig>> steps(StopSafety cluster) {
-        List<NodeConfig> waiting = new ArrayList<>();
-        cluster.statuses().forEach(status -> waiting.add(status.node()));
+    public static List<List<NodeConfig>> steps(Cluster cluster) {
+        List<NodeConfig> replicas = cluster.config().replicas();
+        NodeStatus informant = Await.found(
+                "the witnesses' names",
+                PATIENCE,
+                "no replica is ready",
+                () -> replicas.stream()
+                        .map(cluster::status)
+                        .filter(NodeStatus::ready)
+                        .findFirst());
+        StopSafety safety = new StopSafety(List.of(informant));
+        List<NodeConfig> waiting = new ArrayList<>(cluster.config().nodes());
         waiting.sort(Comparator.comparingInt(RollOrder::placeOf));
         List<List<NodeConfig>> steps = new ArrayList<>();
         while (!waiting.isEmpty()) {
-            List<NodeConfig> step = cluster.nextToStop(waiting, SPARES_ALONGSIDE);
+            List<NodeConfig> step = safety.nextToStop(waiting, SPARES_ALONGSIDE);
             steps.add(step);
             waiting.removeAll(step);
         }

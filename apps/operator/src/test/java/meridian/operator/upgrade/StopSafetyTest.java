@@ -47,7 +47,8 @@ class StopSafetyTest {
 
     @Test
     void aWitnessStaysUntilTheOneThatHasJustComeBackIsLevelWithIt() {
-        List<String> witnesses = cluster.nodes(NodeRole.MATCHING).stream().map(NodeConfig::name).toList();
+        List<String> witnesses =
+                cluster.nodes(NodeRole.MATCHING).stream().map(NodeConfig::name).toList();
         witnesses.forEach(name -> json(name).put("head", 1_000_000).put("sequence", 950_000));
         json(witnesses.get(0)).put("sequence", 860_000);
 

@@ -9,7 +9,6 @@ import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.RunClock;
 import meridian.harness.machines.Bundle;
@@ -66,9 +65,11 @@ public final class Bench {
         this.workload = workload;
         this.options = options;
         this.out = out;
-        machines = options.machines == null ? null : MachineList.read(options.machines);
-        int cores = machines == null ? Runtime.getRuntime().availableProcessors() : AMPLE_CORES;
+        int cores = options.machines == null ? Runtime.getRuntime().availableProcessors() : AMPLE_CORES;
         sizing = new Sizing(workload, options.cores == 0 ? cores : options.cores, options.tls);
+        machines = options.machines == null
+                ? null
+                : MachineList.read(options.machines).laidOut(layout(), workload.replicas(), sizing.spares());
     }
 
     private static void refuseOnMachines(Workload workload, BenchOptions options) {
@@ -76,12 +77,8 @@ public final class Bench {
             throw new OperatorException(
                     "--machines takes the place of --cluster, --load-port, --gateways and --base-port");
         }
-        if (options.layout == Layout.SPREAD
-                || workload.replicas() > 0
-                || Stream.of(Fault.Action.ROLL, Fault.Action.STALE_DISK, Fault.Action.DOWN_FROM_START)
-                        .anyMatch(workload::has)) {
-            throw new OperatorException(
-                    "--machines runs only the compact layout, and none of the faults roll, stale_disk and down_from_start");
+        if (workload.has(Fault.Action.STALE_DISK)) {
+            throw new OperatorException("--machines cannot make the fault stale_disk");
         }
         if (!options.tls && options.pack == null && !"1".equals(System.getenv("MERIDIAN_INSECURE"))) {
             throw new OperatorException("passwords would cross the network, so give --tls, or set MERIDIAN_INSECURE=1");
@@ -94,11 +91,21 @@ public final class Bench {
             throw new OperatorException("--pack needs --machines, and a directory that does not exist yet");
         }
         Bundle bundle = bundle(options.pack.toAbsolutePath().normalize());
-        Files.writeString(bundle.directory().resolve("workload.toml"), WorkloadFile.format(workload));
+        Files.writeString(bundle.directory().resolve(Bundle.WORKLOAD_FILE), WorkloadFile.format(workload));
+        boolean rolls = workload.has(Fault.Action.ROLL);
+        if (rolls) {
+            out.println("Choose a TIME for the phases to begin, in seconds since the Unix epoch, a few minutes ahead.");
+        }
         out.printf(
-                "Copy %s to every machine. There, run './start HOST' in it, and keep its input open. Then run this in it on %s:%n"
-                        + "MERIDIAN_INSECURE=1 meridian bench workload.toml --cluster cluster.toml --cores %d --load-processes %d --load-port %d%n",
-                options.pack, machines.bench(), sizing.cores(), schedules(), machines.loadPort());
+                "Copy %s to every machine. There, run './start HOST%s' in it, and keep its input open. Then run this in it on %s:%n"
+                        + "MERIDIAN_INSECURE=1 meridian bench workload.toml --cluster cluster.toml --cores %d --load-processes %d --load-port %d%s%n",
+                options.pack,
+                rolls ? " TIME" : "",
+                machines.bench(),
+                sizing.cores(),
+                schedules(),
+                machines.loadPort(),
+                rolls ? " --start-at TIME" : "");
     }
 
     public Report run() throws Exception {
@@ -123,7 +130,11 @@ public final class Bench {
                 clusterFile = bundle.clusterFile();
                 testbed = start(bundle, workspace);
             } else {
-                testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
+                Cluster cluster = new Cluster(ClusterFile.read(clusterFile));
+                if (options.startAt != null) {
+                    cluster.awaitReady(cluster.config().nodes(), START_PATIENCE, () -> {}); // All was started at once.
+                }
+                testbed = new Testbed(cluster, null);
             }
             RunClock.setByWallClock(); // Again, since a cluster takes long to start.
             progress("the console is at " + Console.address(testbed.cluster().config()));
@@ -166,7 +177,7 @@ public final class Bench {
         Bundle bundle = new Bundle(directory, machines);
         bundle.write(
                 clusterIn(directory).basePort(machines.port()).build(),
-                node -> sizing.launch(node).jvmFlags(),
+                this::launch,
                 sizing.compilerFlags(),
                 schedules() + sizing.subscriberShares() + sizing.audienceShares(),
                 sizing.needsWarmUp());

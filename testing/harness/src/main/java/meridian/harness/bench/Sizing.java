@@ -124,11 +124,16 @@ record Sizing(Workload workload, int cores, boolean tls) {
                 Setting.FEEDS_CONNECTIONS_PER_ACCOUNT.defaultValue(), Math.min(workload.audience(), mostOfOneAccount));
     }
 
-    ClusterLayout cluster(Layout kind, Path directory) {
-        int spares = (int) workload.faults().stream()
+    /** One for each matching replica that is to be down from the start. */
+    int spares() {
+        return (int) workload.faults().stream()
                 .filter(fault ->
                         fault.action() == Fault.Action.DOWN_FROM_START && fault.target() == Fault.Target.MATCHING)
                 .count();
+    }
+
+    ClusterLayout cluster(Layout kind, Path directory) {
+        int spares = spares();
         ClusterLayout layout = kind.in(directory);
         if (kind == Layout.SPREAD) {
             layout.nodes(NodeRole.MATCHING, Math.max(WITNESSES + spares, workload.replicas() - OTHER_REPLICAS));

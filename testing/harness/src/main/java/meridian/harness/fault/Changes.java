@@ -3,6 +3,7 @@ package meridian.harness.fault;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -10,11 +11,15 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import meridian.client.OperatorClient;
 import meridian.core.Core;
 import meridian.harness.load.RunClock;
+import meridian.harness.machines.RemoteRoll;
 import meridian.harness.watch.Monitor;
+import meridian.harness.watch.RemoteProcesses;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Fault;
 import meridian.operator.OperatorException;
@@ -24,7 +29,9 @@ import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.upgrade.WindDown;
 import meridian.operator.venue.Venue;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.protocol.version.KnownVersions;
 import meridian.reference.check.Evidence.Outage;
 
@@ -114,17 +121,45 @@ final class Changes {
             List<NodeConfig> nodes = testbed.enabled();
             nodes.forEach(testbed::doom);
             turnBeganNanos = beganNanos;
-            Distribution target = targetOf(fault, nodes.get(0));
-            new RollingUpgrade(testbed.processes(), target, progress.andThen(this::noteTurn)).run();
-            String build = target.buildId();
-            for (NodeStatus status : testbed.cluster().statuses(testbed.enabled())) {
-                if (status.answered() && !status.text("build").equals(build)) {
-                    throw new OperatorException(status.name() + " still runs the other binary");
-                }
+            if (testbed.isLocal()) {
+                rollLocally(targetOf(fault, nodes.get(0)));
+            } else {
+                rollElsewhere(fault.action() == Fault.Action.ROLL);
             }
             return over(fault, nodes, beganNanos);
         } finally {
             oneVersionChangeAtATime.unlock();
+        }
+    }
+
+    private void rollLocally(Distribution target) {
+        new RollingUpgrade(testbed.processes(), target, progress.andThen(this::noteTurn)).run();
+        String build = target.buildId();
+        for (NodeStatus status : testbed.cluster().statuses(testbed.enabled())) {
+            if (status.answered() && !status.text("build").equals(build)) {
+                throw new OperatorException(status.name() + " still runs the other binary");
+            }
+        }
+    }
+
+    /** Processes that the benchmark has not started must be replaced by whoever has, and it only watches. */
+    private void rollElsewhere(boolean forward) {
+        RemoteRoll roll = new RemoteRoll(testbed.cluster(), forward);
+        roll.requireSomethingToReplace();
+        Optional<RemoteProcesses> processes = testbed.remoteProcesses();
+        for (int step = 0; step < roll.steps().size(); step++) {
+            List<NodeConfig> nodes = roll.steps().get(step);
+            if (processes.isPresent()) {
+                roll.replace(step, nodes, node -> processes.get().replace(node, forward));
+            }
+            roll.await(step);
+            progress.accept("[%d/%d] replaced %s (%.1f s)"
+                    .formatted(
+                            step + 1,
+                            roll.steps().size(),
+                            nodes.stream().map(NodeConfig::name).collect(Collectors.joining(", ")),
+                            (RunClock.now() - turnBeganNanos) / 1e9));
+            endTurnOf(nodes::contains);
         }
     }
 
@@ -139,13 +174,24 @@ final class Changes {
         return roll.action() == Fault.Action.ROLL ? Distribution.current() : older;
     }
 
-    /** A roll names each node once it has caught up. Only in its own turn may a node be behind. */
+    /** A local roll names each node once it has caught up. */
     private void noteTurn(String progressLine) {
+        endTurnOf(node -> progressLine.contains(" " + node.name() + " "));
+    }
+
+    /** A node may be behind only in its own turn, or in that of its machine's only relay. */
+    private void endTurnOf(Predicate<NodeConfig> restarted) {
         Outage turn = new Outage(turnBeganNanos, RunClock.now());
         turnBeganNanos = turn.toNanos();
-        testbed.cluster().config().nodes().stream()
-                .filter(node -> progressLine.contains(" " + node.name() + " "))
-                .forEach(node -> absences.add(new Absence(node.name(), turn)));
+        ClusterConfig cluster = testbed.cluster().config();
+        for (NodeConfig replica : cluster.replicas()) {
+            boolean hadNoRelay = cluster.nodes(NodeRole.RELAY).stream()
+                    .filter(relay -> relay.host().equals(replica.host()))
+                    .allMatch(restarted);
+            if (hadNoRelay || restarted.test(replica)) {
+                absences.add(new Absence(replica.name(), turn));
+            }
+        }
     }
 
     FaultOutcome switchRules(Fault fault) throws InterruptedException, ExecutionException, TimeoutException {

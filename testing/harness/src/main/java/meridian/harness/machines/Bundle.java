@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.harness.load.LoadGenerator;
@@ -18,6 +20,7 @@ import meridian.operator.keys.KeyMaker;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
 import meridian.operator.local.JvmKind;
+import meridian.operator.local.Launch;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -32,36 +35,48 @@ import meridian.protocol.Credential;
  * {@code start}. Every path in it is relative, so it can be copied anywhere.
  */
 public record Bundle(Path directory, MachineList machines) {
+    static final String CLUSTER_FILE = "cluster.toml";
+    public static final String WORKLOAD_FILE = "workload.toml";
+
     public Path clusterFile() {
-        return directory.resolve("cluster.toml");
+        return directory.resolve(CLUSTER_FILE);
     }
 
     /**
      * Writes it all.
      *
      * @param model a cluster in this directory, whose settings and keys the new one gets
-     * @param jvmFlags what a node gets besides the options of its kind
+     * @param launches a node's first binary, and what it gets besides the options of its kind
      * @param loadShares over all of the load's machines
      */
     public void write(
             ClusterConfig model,
-            Function<NodeConfig, List<String>> jvmFlags,
+            Function<NodeConfig, Launch> launches,
             List<String> loadFlags,
             int loadShares,
             boolean warmUp)
             throws IOException {
         ClusterConfig cluster = found(model);
-        String classPath = copyBuild();
+        Map<Path, Path> copies = new HashMap<>();
+        String classPath = copy(Distribution.current(), "lib", copies);
+        String firstClassPath = copy(launches.apply(cluster.nodes().get(0)).distribution(), "older", copies);
+        boolean rolls = !firstClassPath.equals(classPath);
+        if (rolls) {
+            writeCommand("rolls", classPath, JvmKind.TOOL.flags(), RollSchedule.class, List.of());
+        }
         for (NodeConfig node : cluster.nodes()) {
             List<String> flags = new ArrayList<>(JvmKind.of(node).flags());
-            flags.addAll(jvmFlags.apply(node));
+            flags.addAll(launches.apply(node).jvmFlags());
             List<String> arguments = List.of(
                     "node",
                     node.name(),
                     "--cluster=cluster.toml",
                     "--fault-injection",
                     "--insecure=" + cluster.keys().isEmpty());
-            addProcess(node.host(), node.name(), classPath, flags, arguments);
+            addProcess(node.host(), node.name(), firstClassPath, flags, arguments);
+            if (rolls) {
+                writeCommand(node.name() + ".newer", classPath, flags, Main.class, arguments);
+            }
         }
         int count = machines.load().size();
         for (int index = 0; index < Math.min(count, loadShares); index++) {
@@ -105,36 +120,42 @@ public record Bundle(Path directory, MachineList machines) {
         return cluster;
     }
 
-    /** Returns the class path of the copy. */
-    private String copyBuild() throws IOException {
-        Files.createDirectories(directory.resolve("lib"));
-        List<String> copies = new ArrayList<>();
-        for (String entry : Distribution.current().classPath()) {
+    /** Copies what is not yet among the copies, and returns the class path. Names stay, since a build's ID depends on them. */
+    private String copy(Distribution build, String place, Map<Path, Path> copies) throws IOException {
+        List<String> classPath = new ArrayList<>();
+        for (String entry : build.classPath()) {
             Path original = Path.of(entry);
-            if (Files.exists(original)) {
-                // Directories of classes all have the same name.
-                Path copy = Path.of(
-                        "lib", original.getFileName() + (Files.isDirectory(original) ? "-" + copies.size() : ""));
-                copies.add(copy.toString());
+            // Directories of classes all have the same name.
+            Path parent =
+                    Files.isRegularFile(original) ? Path.of(place) : Path.of(place, Integer.toString(copies.size()));
+            Path copy = parent.resolve(original.getFileName());
+            if (copies.putIfAbsent(original, copy) == null && Files.exists(original)) {
+                Files.createDirectories(directory.resolve(parent));
                 try (Stream<Path> files = Files.walk(original)) {
                     for (Path file : files.toList()) {
                         Files.copy(file, directory.resolve(copy).resolve(original.relativize(file)));
                     }
                 }
             }
+            classPath.add(copies.get(original).toString());
         }
-        return String.join(File.pathSeparator, copies);
+        return String.join(File.pathSeparator, classPath);
     }
 
     /** A command is written with one word on each line, so no shell ever reads it. */
-    private void addProcess(String host, String name, String classPath, List<String> flags, List<String> arguments)
+    private void writeCommand(String name, String classPath, List<String> flags, Class<?> main, List<String> arguments)
             throws IOException {
         List<String> command = new ArrayList<>(List.of(machines.java()));
         command.addAll(Jvm.options("common"));
         command.addAll(flags);
-        command.addAll(List.of("-cp", classPath, Main.class.getName()));
+        command.addAll(List.of("-cp", classPath, main.getName()));
         command.addAll(arguments);
         Files.write(Files.createDirectories(directory.resolve("commands")).resolve(name), command);
+    }
+
+    private void addProcess(String host, String name, String classPath, List<String> flags, List<String> arguments)
+            throws IOException {
+        writeCommand(name, classPath, flags, Main.class, arguments);
         Files.write(
                 Files.createDirectories(directory.resolve("hosts")).resolve(host),
                 List.of(name),

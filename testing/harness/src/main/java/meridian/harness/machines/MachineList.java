@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import meridian.operator.OperatorException;
+import meridian.operator.local.Layout;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.TomlTable;
@@ -17,6 +19,8 @@ import meridian.platform.config.TomlTable;
 /**
  * The file that says which machine does what in a run. docs/bench.md has an example.
  *
+ * @param placements as read, those of the compact layout without the relays
+ * @param spares where further matching replicas go
  * @param bench the benchmark's own machine, as the load's machines reach it
  * @param directory on every machine, where the run's own directory is made
  * @param java the command for Java on every machine
@@ -25,12 +29,15 @@ import meridian.platform.config.TomlTable;
  */
 public record MachineList(
         List<Placement> placements,
+        List<Placement> spares,
         List<String> load,
         String bench,
         String directory,
         String java,
         String ssh,
         int port) {
+    private static final String SPARE = "spare";
+
     /** By their keys in a zone's table. */
     private static final Map<String, Set<NodeRole>> KINDS = new LinkedHashMap<>();
 
@@ -43,13 +50,25 @@ public record MachineList(
     }
 
     /** One node's. */
-    public record Placement(Set<NodeRole> roles, String host, String zone) {}
+    public record Placement(Set<NodeRole> roles, String host, String zone) {
+        boolean isReplica() {
+            return Collections.min(roles).isReplica();
+        }
+
+        List<Placement> oneForEachRole() {
+            return roles.stream()
+                    .sorted()
+                    .map(role -> new Placement(Set.of(role), host, zone))
+                    .toList();
+        }
+    }
 
     public static MachineList read(Path file) {
         TomlTable top = TomlTable.read(file, "the list of machines");
         top.allowOnly(List.of("bench", "load", "zone", "directory", "java", "ssh", "port"));
         return new MachineList(
                 placements(top),
+                ofKind(top, SPARE, Set.of(NodeRole.MATCHING)),
                 required(top, "load", top.hosts("load")),
                 top.host("bench", "10.0.9.1"),
                 top.has("directory") ? top.path("directory", "/var/tmp") : "/var/tmp",
@@ -63,22 +82,47 @@ public record MachineList(
 
     private static List<Placement> placements(TomlTable top) {
         List<Placement> placements = new ArrayList<>();
-        KINDS.forEach((kind, roles) -> {
-            List<Placement> ofKind = new ArrayList<>();
-            for (Map.Entry<String, JsonNode> zone : top.content().path("zone").properties()) {
-                var table = new TomlTable(top.place() + ", [zone." + zone.getKey() + "]", zone.getValue());
-                table.allowOnly(KINDS.keySet());
-                table.hosts(kind).forEach(host -> ofKind.add(new Placement(roles, host, zone.getKey())));
-            }
-            placements.addAll(required(top, kind, ofKind));
-        });
-        List<Placement> relays = placements.stream()
-                .filter(node -> Collections.min(node.roles()).isReplica())
+        KINDS.forEach((kind, roles) -> placements.addAll(required(top, kind, ofKind(top, kind, roles))));
+        return placements;
+    }
+
+    private static List<Placement> ofKind(TomlTable top, String kind, Set<NodeRole> roles) {
+        List<Placement> ofKind = new ArrayList<>();
+        for (Map.Entry<String, JsonNode> zone : top.content().path("zone").properties()) {
+            var table = new TomlTable(top.place() + ", [zone." + zone.getKey() + "]", zone.getValue());
+            table.allowOnly(
+                    Stream.concat(KINDS.keySet().stream(), Stream.of(SPARE)).toList());
+            table.hosts(kind).forEach(host -> ofKind.add(new Placement(roles, host, zone.getKey())));
+        }
+        return ofKind;
+    }
+
+    /**
+     * The same machines, with every node of a run among the placements.
+     *
+     * @param replicas how many there are to be; spares fill up to that
+     * @param fewestSpares however many that makes
+     */
+    public MachineList laidOut(Layout layout, int replicas, int fewestSpares) {
+        List<Placement> nodes = new ArrayList<>();
+        placements.forEach(node -> nodes.addAll(layout == Layout.SPREAD ? node.oneForEachRole() : List.of(node)));
+        long sparesWanted = Math.max(
+                fewestSpares,
+                replicas - nodes.stream().filter(Placement::isReplica).count());
+        if (sparesWanted > 0 && spares.isEmpty()) {
+            throw new OperatorException(
+                    "the workload needs " + sparesWanted
+                            + " more replicas than the list of machines has; give a zone machines for them, like spare = [\"10.0.0.1\"]");
+        }
+        for (int spare = 0; spare < sparesWanted; spare++) {
+            nodes.add(spares.get(spare % spares.size()));
+        }
+        nodes.addAll(nodes.stream()
+                .filter(Placement::isReplica)
                 .map(replica -> new Placement(Set.of(NodeRole.RELAY), replica.host(), replica.zone()))
                 .distinct()
-                .toList();
-        placements.addAll(relays);
-        return placements;
+                .toList());
+        return new MachineList(nodes, List.of(), load, bench, directory, java, ssh, port);
     }
 
     private static <T> List<T> required(TomlTable top, String key, List<T> machines) {

@@ -5,13 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import meridian.harness.watch.NodeProcesses;
+import meridian.harness.watch.RemoteProcesses;
 import meridian.operator.OperatorException;
 import meridian.platform.NodeConfig;
 import org.agrona.CloseHelper;
 
 /** The machines of a run, while they run their shares of a {@link Bundle}. */
-public final class Machines implements NodeProcesses, AutoCloseable {
+public final class Machines implements RemoteProcesses, AutoCloseable {
     private final Map<String, Machine> byHost = new LinkedHashMap<>();
 
     /** Each machine's processes write to one file in {@code logs}. */
@@ -62,6 +62,15 @@ public final class Machines implements NodeProcesses, AutoCloseable {
     @Override
     public void resume(NodeConfig node) {
         order("resume", node);
+    }
+
+    @Override
+    public void replace(NodeConfig node, boolean forward) {
+        order(verbOfRoll(forward), node);
+    }
+
+    static String verbOfRoll(boolean forward) {
+        return forward ? "upgrade" : "downgrade";
     }
 
     private void order(String verb, NodeConfig node) {

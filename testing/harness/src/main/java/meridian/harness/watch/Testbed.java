@@ -22,7 +22,7 @@ public final class Testbed {
 
     private final Cluster cluster;
     private final LocalCluster local;
-    private final NodeProcesses remote;
+    private final RemoteProcesses remote;
     private final Set<NodeConfig> disabled = ConcurrentHashMap.newKeySet();
     private final Set<Long> doomedPids = ConcurrentHashMap.newKeySet();
     private final Findings findings = new Findings();
@@ -34,7 +34,7 @@ public final class Testbed {
     }
 
     /** For a cluster on other machines. {@code remote} is null if the benchmark did not start it. */
-    public Testbed(Cluster cluster, NodeProcesses remote) {
+    public Testbed(Cluster cluster, RemoteProcesses remote) {
         this.cluster = cluster;
         this.remote = remote;
         local = null;
@@ -53,6 +53,11 @@ public final class Testbed {
             throw new OperatorException("that needs a cluster which the benchmark has started on its own machine");
         }
         return local;
+    }
+
+    /** Empty for a local cluster, and for one that somebody else has started. */
+    public Optional<RemoteProcesses> remoteProcesses() {
+        return Optional.ofNullable(remote);
     }
 
     public NodeProcesses nodeProcesses() {
