@@ -20,6 +20,11 @@ The manual had 112,000 words, and no page said in plain words how an order, marg
 - The page on adding rules named two of the five modules that need the new jar, and had no step for a test or for the schema's version. With those steps, a scratch version 3 passed its own test and the recorded histories.
 - The page on deploying named the archive of 0.3.0.
 
+## The experiments' commits
+
+Each commit in [the list](../experiments/README.md) is one at which the experiment's patches pass `git apply --check`, or else the last that changed its code. Sixteen of the Java programs were also compiled there. None was run again.
+`feeds` could not be built without downloads, `core-thread-output` and `snapshot-stop` need the steps in their own instructions first, and the four programs of `stream-storage` did not compile together, so each has its own commit.
+
 ## Runs that the manual used to report
 
 - From [checker.md](../docs/checker.md): At commit 070b8446, seeds 1,001 to 2,000 agreed over 100,758,536 records of version 4, which took 24 minutes of processor time. Every new outcome came up, the rarest 139 times. [Journal 430](430-the-model-of-version-4.md#the-long-run) has more counts.
