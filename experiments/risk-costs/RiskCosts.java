@@ -1,5 +1,11 @@
 package meridian.harness.core;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
@@ -31,6 +37,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public class RiskCosts implements Proposer {
     static final long STEP_NANOS = 2_000_000, REPORT_NANOS = Long.getLong("seconds", 5) * 1_000_000_000;
     static final double LOAD = Integer.getInteger("load", 100) / 100.0;
+    static final String TURNS = System.getProperty("turns");
+    static final long TURN_NANOS = 200_000_000;
     static final boolean WITH_RISK = !Boolean.getBoolean("witness");
     static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -40,7 +48,7 @@ public class RiskCosts implements Proposer {
     final Thread deciding = Thread.currentThread(), role = new Thread(this::serve, "role");
     volatile boolean rolesTurn;
     long nowNanos, reportedNanos, began, decideNanos, lookNanos, roleNanos, longestPoll, proposals, records, garbage, pauseMillis;
-    long backlog, longestBacklog, compileMillis;
+    long turnNanos, allNanos, allRecords, backlog, longestBacklog, compileMillis;
     boolean measured;
 
     public static void main(String[] arguments) throws Exception {
@@ -68,6 +76,10 @@ public class RiskCosts implements Proposer {
                     costs.readAhead.onRecord(number, time, kind, writer, payload, offset, length);
                 });
             }
+        }
+        System.out.println("deciding and looks: " + costs.allNanos / costs.allRecords + " ns a record");
+        if (TURNS != null) {
+            passTheTurn(true, false);
         }
     }
 
@@ -97,10 +109,27 @@ public class RiskCosts implements Proposer {
         while (rolesTurn) {
             Thread.onSpinWait();
         }
+        if (measured && TURNS != null && timeNanos - turnNanos >= TURN_NANOS) {
+            passTheTurn(turnNanos != 0, true);
+            turnNanos = timeNanos;
+        }
         if (timeNanos - reportedNanos >= REPORT_NANOS) {
             report();
         }
         began = THREADS.getCurrentThreadCpuTime();
+    }
+
+    /** Several processes take turns, so that they all meet the same noise. A file says how many turns have ended. */
+    static void passTheTurn(boolean hasIt, boolean wantsAnother) {
+        try (FileChannel file = FileChannel.open(Path.of(TURNS), READ, WRITE, CREATE)) {
+            UnsafeBuffer ended = new UnsafeBuffer(file.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES));
+            ended.getAndAddLong(0, hasIt ? 1 : 0);
+            while (wantsAnother && ended.getLongVolatile(0) % Integer.getInteger("of") != Integer.getInteger("place")) {
+                LockSupport.parkNanos(1_000_000);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void report() {
@@ -109,6 +138,8 @@ public class RiskCosts implements Proposer {
         long compiled = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
         double span = nowNanos - reportedNanos;
         if (measured) {
+            allNanos += decideNanos + lookNanos;
+            allRecords += core.sequence() - records;
             System.out.printf(
                     "%7.0f records/s %6.0f proposals/s; processors: deciding %.3f looks %.3f role %.3f; longest poll %3d ms; garbage %5.1f MB/s, stopped %4.1f ms/s; compiling %.2f; queue %3d ms%n",
                     (core.sequence() - records) * 1e9 / span, proposals * 1e9 / span, decideNanos / span, lookNanos / span, roleNanos / span,

@@ -22,7 +22,7 @@ from typing import Any
 import tomllib
 
 TICKS = os.sysconf("SC_CLK_TCK")
-FRONT_END_FIGURES = ("credits", "requests_in_flight", "orders_shed")
+FRONT_END_FIGURES = ("risk_behind", "credits", "requests_in_flight", "orders_shed")
 STALL_MS = 10
 SUMMARY_CHARACTERS = 1950
 

@@ -16,9 +16,7 @@ final class CoreThread implements Duty {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long STOPPED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** Waking the replica's thread for each batch takes a thirtieth of this one. With so many records waiting, that counts for more than a short delay. */
-    private static final int LONG_BACKLOG = 16 * HandOver.RECORDS_PER_SLOT;
-
+    /** While more records wait. Each waking takes a thirtieth of a batch's time, and sets off sends and wakings all the way to the clients. */
     private static final int BATCHES_PER_WAKING = 4;
 
     private final boolean onOrderPath;
@@ -85,11 +83,12 @@ final class CoreThread implements Duty {
     }
 
     private int follow(long nowNanos) {
+        long before = follower.core().sequence();
         boolean decided = follower.decide(nowNanos);
         untold += decided ? 1 : 0;
         boolean canWait = decided
                 && !follower.isStopped()
-                && (!onOrderPath || head - follower.core().sequence() > LONG_BACKLOG);
+                && (!onOrderPath || follower.core().sequence() - before == HandOver.RECORDS_PER_SLOT);
         if (untold >= (canWait ? BATCHES_PER_WAKING : 1)) {
             untold = 0;
             replicaThread.wakeUp();

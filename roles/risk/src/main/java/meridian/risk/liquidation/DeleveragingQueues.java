@@ -1,10 +1,12 @@
 package meridian.risk.liquidation;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A {@link Ranking} takes a pass over every position, so it is made only on demand, in steps, and in one pass with all others that
- * are wanted. One that is in use is made again after a second, and serves until then.
+ * are wanted. While any is in use, all are made again each second. One that is missing meanwhile has a shorter pass.
  */
 final class DeleveragingQueues {
     private static final long RENEW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -32,8 +34,9 @@ final class DeleveragingQueues {
         Ranking ranking;
 
         long madeAtNanos;
-        boolean wanted;
-        long wantedSinceNanos;
+        long askedAtNanos;
+        boolean missing;
+        long missingSinceNanos;
 
         Side(int expectedHolders) {
             holders = new ScoredHolders(expectedHolders);
@@ -45,11 +48,14 @@ final class DeleveragingQueues {
     /** Null but for the sides of the pass in hand. */
     private final ScoredHolders[] scored = new ScoredHolders[BookSide.COUNT];
 
-    private boolean inPass;
+    private final List<BookSide> sidesInPass = new ArrayList<>();
+
     private int nextAccountId;
     private long passAtNanos;
     private long restNanos;
+    private long renewedAtNanos;
     private boolean anyIsMissing;
+    private boolean anyIsOld;
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -57,7 +63,7 @@ final class DeleveragingQueues {
 
     DeleveragingQueues(Holdings holdings, long nowNanos) {
         this.holdings = holdings;
-        passAtNanos = nowNanos;
+        renewedAtNanos = passAtNanos = nowNanos;
     }
 
     /** The holders of the other side, or null until they have been ranked. */
@@ -77,10 +83,12 @@ final class DeleveragingQueues {
         }
         Side side = sides[index];
         boolean usable = side.ranking != null && !side.ranking.isSpent() && nowNanos - side.madeAtNanos <= KEEP_NANOS;
-        if (!usable || nowNanos - side.madeAtNanos > renewAfterNanos) {
-            side.wantedSinceNanos = side.wanted ? side.wantedSinceNanos : nowNanos;
-            side.wanted = true;
-            anyIsMissing |= !usable && scored[index] == null;
+        side.askedAtNanos = nowNanos;
+        side.missingSinceNanos = side.missing ? side.missingSinceNanos : nowNanos;
+        side.missing = !usable;
+        if (scored[index] == null) {
+            anyIsMissing |= !usable;
+            anyIsOld |= usable && nowNanos - side.madeAtNanos > renewAfterNanos;
         }
         return usable ? side.ranking : null;
     }
@@ -88,18 +96,19 @@ final class DeleveragingQueues {
     /** Whether that ranking has been awaited for too long. */
     boolean isOverdue(Position position, long nowNanos) {
         Side side = sides[BookSide.opposing(position).index()];
-        return side != null && side.wanted && nowNanos - side.wantedSinceNanos > PATIENCE_NANOS;
+        return side != null && side.missing && nowNanos - side.missingSinceNanos > PATIENCE_NANOS;
     }
 
     boolean hasWorkLeft() {
-        return inPass;
+        return !sidesInPass.isEmpty();
     }
 
     void step(long nowNanos) {
-        if (!inPass && nowNanos - passAtNanos >= (anyIsMissing ? restNanos : RENEW_NANOS)) {
-            beginPass(nowNanos);
+        boolean renews = anyIsOld && nowNanos - renewedAtNanos >= RENEW_NANOS;
+        if (sidesInPass.isEmpty() && nowNanos - passAtNanos >= ((anyIsMissing || renews) ? restNanos : KEEP_NANOS)) {
+            beginPass(nowNanos, renews);
         }
-        if (inPass) {
+        if (!sidesInPass.isEmpty()) {
             restNanos = Math.min(LONGEST_REST_NANOS, restNanos + REST_NANOS_PER_STEP);
             if (scoreSome()) {
                 endPass(nowNanos);
@@ -107,20 +116,22 @@ final class DeleveragingQueues {
         }
     }
 
-    private void beginPass(long nowNanos) {
+    private void beginPass(long nowNanos, boolean renews) {
         passAtNanos = nowNanos;
-        anyIsMissing = false;
+        renewedAtNanos = renews ? nowNanos : renewedAtNanos;
         restNanos = 0;
         nextAccountId = 1;
         for (int index = 0; index < sides.length; index++) {
             Side side = sides[index];
-            if (side != null && side.wanted) {
-                scored[index] = side.holders;
-                inPass = true;
-            } else if (side != null && nowNanos - side.madeAtNanos > KEEP_MEMORY_NANOS) {
+            if (side != null && nowNanos - side.askedAtNanos > KEEP_MEMORY_NANOS) {
                 sides[index] = null;
+            } else if (side != null && (side.missing || renews)) {
+                scored[index] = side.holders;
+                sidesInPass.add(BookSide.at(index));
             }
         }
+        anyIsMissing = false;
+        anyIsOld &= !renews;
     }
 
     /** Returns whether all have been. An ID without a position counts for a sixteenth of a row. */
@@ -131,20 +142,24 @@ final class DeleveragingQueues {
                     touched += holdings.touch(id, 0);
                 }
             }
-            work += 1 + 16 * holdings.score(nextAccountId++, scored);
+            int accountId = nextAccountId++;
+            int rows = holdings.plainlyHoldsNone(accountId, sidesInPass)
+                    ? sidesInPass.size()
+                    : holdings.score(accountId, scored);
+            work += 1 + 16 * rows;
         }
         return nextAccountId > holdings.highestAccountId();
     }
 
     private void endPass(long nowNanos) {
-        inPass = false;
-        for (int index = 0; index < sides.length; index++) {
-            if (scored[index] != null) {
-                sides[index].ranking = scored[index].rank(BookSide.at(index), holdings);
-                sides[index].madeAtNanos = nowNanos;
-                sides[index].wanted = false;
-                scored[index] = null;
-            }
+        for (int place = 0; place < sidesInPass.size(); place++) {
+            BookSide name = sidesInPass.get(place);
+            Side side = sides[name.index()];
+            side.ranking = side.holders.rank(name, holdings);
+            side.madeAtNanos = nowNanos;
+            side.missing = false;
+            scored[name.index()] = null;
         }
+        sidesInPass.clear();
     }
 }

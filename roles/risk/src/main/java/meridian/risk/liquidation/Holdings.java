@@ -11,6 +11,8 @@ final class Holdings {
     /** A score has seven digits, so an estimate of equity does for it if it has as many. */
     private static final double SCORE_PRECISION = 1e-7;
 
+    private static final int SLOTS_PER_LOOK_UP = 8;
+
     private final Perpetual[] perpetuals = new Perpetual[Core.MAX_INSTRUMENT_ID + 1];
     private final AccountRows accounts = new AccountRows();
     private final Positions positions = new Positions(accounts);
@@ -167,6 +169,15 @@ final class Holdings {
             }
         }
         return held;
+    }
+
+    /** False also if looking them up would take as long as going through all its positions. */
+    boolean plainlyHoldsNone(int accountId, List<BookSide> sides) {
+        boolean holdsNone = SLOTS_PER_LOOK_UP * sides.size() < positions.moveTo(accountId);
+        for (int place = 0; holdsNone && place < sides.size(); place++) {
+            holdsNone = sides.get(place).heldBy(this, accountId) == 0;
+        }
+        return holdsNone;
     }
 
     /** Scores those of the account's positions that are on a side which is being ranked. Returns how many it has in all. */
