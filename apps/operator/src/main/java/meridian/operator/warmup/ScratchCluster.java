@@ -56,7 +56,7 @@ public final class ScratchCluster implements AutoCloseable {
                 Roles.startFrontEnd(facingClients);
             }
             Network network = upstream.newNetwork();
-            venue = new ScratchVenue(upstream, network, market, roles.contains(NodeRole.SNAPSHOTTER));
+            venue = new ScratchVenue(upstream, network, market);
             upstream.run("venue", network, venue);
         } catch (IOException | RuntimeException e) {
             close();

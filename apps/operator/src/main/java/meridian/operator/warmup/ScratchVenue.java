@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import meridian.core.ChainListener;
 import meridian.core.Core;
-import meridian.core.snapshot.FrozenState;
 import meridian.core.view.SessionView;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -44,13 +44,11 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     private static final int MOST_PER_BLOCK = 700;
     private static final long IDLE_NANOS = 400_000;
     private static final long ONLY_TERM = 1;
-    private static final int TICKS_PER_FREEZE = 16;
     /** They send a quarter of the requests, since an account with many orders is kept by other code. */
     private static final int MAKERS = 3;
 
     private final Node node;
     private final ScratchMarket market;
-    private final boolean saves;
     private final ScratchRelay relay;
     /** With the class of handler that a replica's core has, so that the compiler sees only that one. */
     private final Core core = new Core(CoreOutput.toNobody());
@@ -67,16 +65,13 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     private long venueNanos;
     private long tickedNanos;
     private long tradedNanos;
-    private long ticks;
-    private FrozenState frozen;
     private boolean open;
     private volatile boolean trading;
 
     /** The market's first {@link ScratchClients#SESSIONS} traders are left to those. */
-    ScratchVenue(Node node, Network network, ScratchMarket market, boolean saves) throws IOException {
+    ScratchVenue(Node node, Network network, ScratchMarket market) throws IOException {
         this.node = node;
         this.market = market;
-        this.saves = saves;
         tickedNanos = tradedNanos = node.clock().nanoTime();
         venueNanos = node.clock().epochNanos();
         epochOffsetNanos = venueNanos - tickedNanos;
@@ -106,7 +101,6 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
                 market.moveIndexes(this, venueNanos);
                 market.gamble(this, core);
                 market.doRarerThings(this);
-                freezeNowAndThen();
             }
         }
         long due = open ? Math.min(MOST_PER_BLOCK, (nowNanos - tradedNanos) / NANOS_PER_REQUEST) : 0;
@@ -136,12 +130,6 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
         CloseHelper.close(relay);
     }
 
-    /** Every write has a branch for a state that is being saved, so the first snapshot would otherwise discard all of the compiled core. */
-    private void freezeNowAndThen() {
-        CloseHelper.close(frozen);
-        frozen = saves && ticks++ % TICKS_PER_FREEZE == 0 ? core.freeze() : null;
-    }
-
     private void trade(int trader) {
         int sessionId = ScratchMarket.FIRST_TRADER + trader;
         if (random.nextInt(100) == 0) {
@@ -164,10 +152,11 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
 
     private void append(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         block.add(kind, writerId, payload, offset, length);
-        core.onRecord(core.sequence() + 1, venueNanos, kind, writerId, payload, offset, length);
+        core.decide(core.sequence() + 1, venueNanos, kind, writerId, payload, offset, length);
     }
 
     private void commit() {
+        core.publish(ChainListener.NOBODY);
         Block finished = block.finish(venueNanos, 1);
         relay.append(finished);
         block.begin(core.sequence() + 1, finished.digest());
