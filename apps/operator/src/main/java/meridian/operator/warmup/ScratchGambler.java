@@ -32,30 +32,40 @@ final class ScratchGambler {
     void followTheTrend(ScratchMarket.Sequence sequence, Core core) {
         long mark = core.markPrice(instrumentId);
         long lots = LEVERAGE * core.margin(accountId).free() / mark / ScratchMarket.LOT;
+        order(sequence, core, mark >= ScratchMarket.MID ? Side.Buy : Side.Sell, Math.max(1, lots));
+    }
+
+    private void order(ScratchMarket.Sequence sequence, Core core, Side side, long lots) {
         message.begin(new NewOrderEncoder())
                 .instrumentId(instrumentId)
-                .side(mark >= ScratchMarket.MID ? Side.Buy : Side.Sell)
+                .side(side)
                 .orderType(OrderType.Limit)
                 .timeInForce(TimeInForce.GoodTillCancel)
-                .price(mark)
-                .quantity(Math.max(1, lots) * ScratchMarket.LOT)
+                .price(core.markPrice(instrumentId))
+                .quantity(lots * ScratchMarket.LOT)
                 .deadline(core.timeNanos() + 1);
         message.setClientOrderId(++requests);
         sequence.append(RecordKind.REQUEST, sessionId, message);
     }
 
-    /** Does a risk replica's part, if it is due. */
+    /** Does a risk replica's part, if it is due. Its own try at closing comes too late, and some proposals are of no use. */
     void liquidate(ScratchMarket.Sequence sequence, Core core) {
         if (core.belowMaintenance(accountId)) {
-            message.begin(new LiquidateEncoder())
-                    .accountId(accountId)
-                    .instrumentId(instrumentId)
-                    .liquidationCount(core.account(accountId).liquidationCount())
-                    .counterparties(0, 1)
-                    .counterparties(1, Liquidations.LARGEST_HOLDERS);
-            // Twice, as from two replicas.
-            sequence.append(RecordKind.SERVICE, ScratchMarket.WITNESSES[0], message);
-            sequence.append(RecordKind.SERVICE, ScratchMarket.WITNESSES[0], message);
+            order(sequence, core, core.positionSize(accountId, instrumentId) > 0 ? Side.Sell : Side.Buy, 1);
+            propose(sequence, core, instrumentId);
+            propose(sequence, core, (short) 0);
         }
+    }
+
+    private void propose(ScratchMarket.Sequence sequence, Core core, short book) {
+        message.begin(new LiquidateEncoder())
+                .accountId(accountId)
+                .instrumentId(book)
+                .liquidationCount(core.account(accountId).liquidationCount())
+                .counterparties(0, 1)
+                .counterparties(1, Liquidations.LARGEST_HOLDERS);
+        // Twice, as from two replicas.
+        sequence.append(RecordKind.SERVICE, ScratchMarket.WITNESSES[0], message);
+        sequence.append(RecordKind.SERVICE, ScratchMarket.WITNESSES[0], message);
     }
 }

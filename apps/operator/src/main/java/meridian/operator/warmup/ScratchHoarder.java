@@ -10,6 +10,7 @@ import meridian.protocol.sbe.TimeInForce;
 /** Has many orders and searches them so often that the core gives it rings, which every order has a branch for (journal/415). */
 final class ScratchHoarder {
     private static final int ORDERS = 520;
+    private static final int CANCELS_PER_RECORD = 10_000;
     private static final int SEARCHES = 80;
     private static final int ORDERS_WITH_RINGS = 100;
     private static final short BOOK = 1;
@@ -22,8 +23,8 @@ final class ScratchHoarder {
         this.sessionId = sessionId;
     }
 
-    void takeTurn(ScratchMarket.Sequence sequence) {
-        place(sequence, ORDERS);
+    void takeTurn(ScratchMarket.Sequence sequence, boolean pastOneRecordsCancels) {
+        place(sequence, ORDERS + (pastOneRecordsCancels ? CANCELS_PER_RECORD : 0));
         message.begin(new MassCancelEncoder()).instrumentId((short) (BOOK + 1));
         send(sequence, SEARCHES);
         place(sequence, ORDERS_WITH_RINGS);

@@ -127,7 +127,7 @@ final class ScratchMarket {
     /** Two of the busier books are in an auction for half of the time. */
     void doRarerThings(Sequence sequence) {
         if (rounds % ROUNDS_PER_HOARD == 0) {
-            hoarder.takeTurn(sequence);
+            hoarder.takeTurn(sequence, rounds % ROUNDS_PER_AUCTION == ROUNDS_PER_AUCTION / 2);
         }
         if (rounds % ROUNDS_PER_AUCTION == FEEDS + 1) {
             message.begin(new StartAuctionEncoder()).millis(1_000).books(0, (short) (1 << 3 | 1 << 4));
@@ -174,7 +174,7 @@ final class ScratchMarket {
                 .maintenanceMarginBps((short) 250)
                 .liquidationFeeBps((short) 50)
                 .fundingIntervalSeconds(1)
-                .indexTimeoutMillis(15_000)
+                .indexTimeoutMillis(id == INSTRUMENTS ? 1_000 : 15_000)
                 .indexStepBps((short) 1_000)
                 .tierQuantity(200 * LOT)
                 .maxOpenInterest(1_000_000_000)
