@@ -32,6 +32,9 @@ final class Admission {
 
     private static final double GROWTH = 1.25;
 
+    /** A request waits for so many of the desk's own cycles, which leaves less time for a backlog when it is short of processor time. */
+    private static final int CYCLES_PER_OUTCOME = 4;
+
     /** By then a client has heard that the desk is overloaded. */
     private static final long WARNING_NANOS = MILLISECONDS.toNanos(250);
 
@@ -151,7 +154,8 @@ final class Admission {
         long lastedNanos = Math.min(crowdedNanos(nowNanos), nowNanos - stalledNanos);
         leastUnanswered = lastedNanos < LASTING_NANOS / 2 ? unanswered : Math.min(leastUnanswered, unanswered);
         boolean lasts = lastedNanos > LASTING_NANOS && unanswered > GROWTH * leastUnanswered;
-        if (!overloaded && unanswered > window.size(lasts ? LASTING_NANOS : SHED_NANOS)) {
+        long bearableNanos = Math.max(LASTING_NANOS, SHED_NANOS - CYCLES_PER_OUTCOME * window.longCycleNanos());
+        if (!overloaded && unanswered > window.size(lasts ? LASTING_NANOS : bearableNanos)) {
             overloaded = true;
             overloadedSinceNanos = nowNanos;
         }

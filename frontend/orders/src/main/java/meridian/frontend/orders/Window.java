@@ -66,6 +66,10 @@ final class Window {
         return Math.max(SMALLEST, INCREMENT + answersIn(Math.max(latency.nanos(), longCycleNanos) + queueNanos));
     }
 
+    long longCycleNanos() {
+        return longCycleNanos;
+    }
+
     int answersIn(long nanos) {
         return (int) (perSecond * nanos / SECOND_NANOS);
     }

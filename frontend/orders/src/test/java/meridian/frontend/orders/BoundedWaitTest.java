@@ -121,9 +121,6 @@ class BoundedWaitTest {
 
     /** As on a machine that also makes the load. */
     @Test
-    @ExpectedToFail(
-            value = "C1: slow desks, an overload that has just begun and an election leave nothing of the 2 s",
-            withExceptions = AssertionError.class)
     void evenIfTheDesksAreShortOfProcessorTime() {
         Crowd crowd = new Crowd(venue, 1_500);
         venue.sequence.recordsPerMilli = 20;

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trouble that is everybody's must not set everybody connecting. */
 class StormTest {
@@ -95,6 +97,31 @@ class StormTest {
                         .mapToInt(trader -> trader.outcomes().size())
                         .sum())
                 .isGreaterThan(18 * 15_000);
+    }
+
+    /** Its queue holds 50 ms. TCP sends a dropped packet again after 200 ms, and waits twice as long each time that it is dropped again. */
+    @Test
+    @ExpectedToFail(
+            value = "O36: those whose packets get through see no reason to send less",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatDropsPackets() {
+        Random luck = new Random(1);
+        venue.clientsLink = () -> {
+            if (linkBusyUntilNanos - venue.nanoTime() < MILLISECONDS.toNanos(50)) {
+                linkBusyUntilNanos = Math.max(linkBusyUntilNanos, venue.nanoTime()) + MILLISECONDS.toNanos(1) / 20;
+                return linkBusyUntilNanos;
+            }
+            long lostMillis = 200;
+            while (luck.nextInt(3) == 0) {
+                lostMillis = 2 * lostMillis + 200;
+            }
+            return venue.nanoTime() + MILLISECONDS.toNanos(lostMillis);
+        };
+        Crowd crowd = new Crowd(venue, 300);
+
+        crowd.trade(30, 4_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
     private static double dialsEach(Crowd crowd) {
