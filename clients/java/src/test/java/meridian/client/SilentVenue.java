@@ -23,7 +23,7 @@ class SilentVenue implements ClientNetwork {
             Link.class.getClassLoader(),
             new Class<?>[] {Link.class},
             (proxy, method, arguments) -> switch (method.getName()) {
-                case "isOpen", "isHandshaking" -> false;
+                case "isOpen", "isHandshaking", "hasMovedUpWithin" -> false;
                 case "queuedBytes", "unreadBytes" -> 0L;
                 case "send" -> {
                     onSent((DirectBuffer) arguments[0]);

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import meridian.operator.console.Console;
 import meridian.platform.ClusterConfig;
@@ -107,6 +111,28 @@ class TlsTest {
                 network.poll(10_000_000);
             }
             assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(1_000_000_000L);
+        }
+    }
+
+    @Test
+    void aHandshakeMovesUpOnlyWhileItsOwnServerFinishesOthers() throws IOException {
+        try (Network network = new NettyNetwork(ClusterTls.forClient(cluster));
+                ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Link stuck =
+                    network.connect((InetSocketAddress) frozen.getLocalSocketAddress(), Wire.SOUP, new Caller(0, 0));
+            List<Link> queue = Stream.generate(
+                            () -> network.connect(server.config().serviceAddress(), Wire.SOUP, new Caller(0, 0)))
+                    .limit(100)
+                    .toList();
+            boolean movedUp = false;
+            while (!queue.stream().allMatch(Link::isOpen)
+                    && !Thread.currentThread().isInterrupted()) {
+                network.poll(1_000_000);
+                movedUp |= queue.stream().anyMatch(link -> link.hasMovedUpWithin(Link.HANDSHAKE_PATIENCE_NANOS));
+                assertThat(stuck.hasMovedUpWithin(Link.HANDSHAKE_PATIENCE_NANOS))
+                        .isFalse();
+            }
+            assertThat(movedUp).isTrue();
         }
     }
 

@@ -191,6 +191,9 @@ final class GatewayConnection implements LinkHandler {
 
     /** Heartbeats also keep a scout, or under TLS a login that has to wait, so that an outage makes nobody connect again. */
     void keepAlive(long nowNanos) {
+        if (!open && link.hasMovedUpWithin(OrderEntry.WAITING_HEARTBEAT_NANOS)) {
+            excuseSilence(nowNanos); // A scout would only add a handshake to the queues.
+        }
         long intervalNanos = login == null || accepted ? OrderEntry.SPARSE_HEARTBEAT_NANOS : Soup.HEARTBEAT_NANOS;
         if (open && nowNanos - sentNanos > intervalNanos) {
             if (login == null && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {

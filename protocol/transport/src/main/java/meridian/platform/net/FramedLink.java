@@ -110,6 +110,11 @@ abstract class FramedLink extends BatchingLink {
         return tls != null && tls.isHandshaking();
     }
 
+    @Override
+    public final boolean hasMovedUpWithin(long nanos) {
+        return isHandshaking() && network.handshakes().hasMovedUp(this, System.nanoTime() - nanos);
+    }
+
     final int largestReadBytes() {
         return tls != null && accepted && wire != Wire.PEER
                 ? LARGEST_READ_FROM_TLS_CLIENTS

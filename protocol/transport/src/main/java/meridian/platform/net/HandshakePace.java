@@ -1,22 +1,32 @@
 package meridian.platform.net;
 
+import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** When a client's thread may begin a handshake that it does not need yet. Each costs both ends as much as a dozen orders (journal/533). */
+/** Keeps a client's thread from handshakes that it does not need yet. Each costs both ends as much as a dozen orders (journal/533). */
 final class HandshakePace {
     private static final int MOST_UNDERWAY = 4;
     /** An older one may be waiting for a server that has frozen. */
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A server's threads do not finish handshakes quite in the order in which they were dialled. */
+    private static final long DISORDER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long BURST_NANOS = 8 * SPACING_NANOS;
     /** While the servers are full, each spare connection only displaces another. */
     private static final long CROWDED_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private record Finished(long dialledNanos, long nanos) {}
+
     private final Set<FramedLink> dialled = new LinkedHashSet<>();
+
+    private final Map<InetSocketAddress, Finished> lastFinished = new HashMap<>();
 
     private long dueNanos = System.nanoTime() - BURST_NANOS;
 
@@ -25,6 +35,15 @@ final class HandshakePace {
         dialled.add(link);
         long savedNanos = Math.max(0, Math.min(BURST_NANOS, link.createdNanos() - dueNanos));
         waitUntil(link.createdNanos() - savedNanos + SPACING_NANOS);
+    }
+
+    void onSecured(FramedLink link, long nowNanos) {
+        lastFinished.put(link.remoteAddress(), new Finished(link.createdNanos(), nowNanos));
+    }
+
+    boolean hasMovedUp(FramedLink link, long sinceNanos) {
+        Finished last = lastFinished.get(link.remoteAddress());
+        return last != null && last.nanos - sinceNanos > 0 && last.dialledNanos - link.createdNanos() < DISORDER_NANOS;
     }
 
     void onCrowdedOut(long nowNanos) {

@@ -52,6 +52,11 @@ public interface Link {
         return false;
     }
 
+    /** Whether its handshake waits behind others of its network, of which the server has finished one within this time. */
+    default boolean hasMovedUpWithin(long nanos) {
+        return false;
+    }
+
     /** Whether it is open only because frames that came before the connection ended, or before a Logout Request, wait for a pause to end. */
     default boolean isEnding() {
         return false;

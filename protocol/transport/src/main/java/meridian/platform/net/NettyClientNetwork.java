@@ -371,6 +371,10 @@ public class NettyClientNetwork implements ClientNetwork {
         return readAheadBudget;
     }
 
+    HandshakePace handshakes() {
+        return handshakes;
+    }
+
     CrowdPace crowd() {
         return crowd;
     }

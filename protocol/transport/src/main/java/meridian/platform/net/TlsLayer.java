@@ -209,6 +209,9 @@ final class TlsLayer {
 
     private void onSecured() {
         secured = true;
+        if (!link.accepted) {
+            link.network.handshakes().onSecured(link, System.nanoTime());
+        }
         cancelDeadline();
         if (link.wire == Wire.PEER) {
             try {
