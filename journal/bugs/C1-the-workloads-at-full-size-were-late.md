@@ -34,5 +34,6 @@ That of O7. In `crash.toml` the venue also executes a third fewer requests than 
 
 ## Still open
 
-On a slow machine that also makes the load, `crash.toml` fails with a few late outcomes, and executes a third fewer requests than before the fixes. In two of its last six runs a replica was also not ready, or still behind, at the end, so its hash was not compared; the cause is not known, and no test shows it. In simulated time, an election in the first second of an overload gives up to 2.25 s if it is long, or if the desks are short of
-processor time: `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`.
+On a slow machine that also makes the load, `crash.toml` fails with a few late outcomes, and executes a third fewer requests than before the fixes. In two of its last six runs a replica was also not ready, or still behind, at the end, so its hash was not compared; the cause is not known, and no test shows it.
+
+An election in the first second of an overload, at desks that are short of processor time, is [mended](../534-slow-desks-warn-sooner.md): `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`.

@@ -16,4 +16,4 @@ Thousands of connections with a packet each in flight are below what TCP's own c
 ## Still open
 
 A queue that never drops shortens the longest wait from 15 s to 5 s, and shorter timeouts in TCP gain nothing ([344](../344-twice-the-capacity-on-real-processes.md)).
-A desk would have to see the queue, perhaps in a sample of its sockets' round trips, and then admit less. Clients that delay their acknowledgements must not be able to make it do so. No test in the suite shows it, because the simulated link queues and never drops.
+A desk would have to see the queue, perhaps in a sample of its sockets' round trips, and then admit less. Clients that delay their acknowledgements must not be able to make it do so. `StormTest.soDoesOneThatDropsPackets` is expected to fail.

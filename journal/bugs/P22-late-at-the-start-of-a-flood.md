@@ -22,7 +22,7 @@ That is one run, and the plain `overload` had held twice on orders before the ch
 
 ## Test
 
-None repeats this run. `BoundedWaitTest.whenALongElectionComesASecondIntoAnOverload` has the likely cause, and passes. `evenIfTheDesksAreShortOfProcessorTime` is expected to fail, and is the nearest case that is known to be left.
+None repeats this run. `BoundedWaitTest.whenALongElectionComesASecondIntoAnOverload` has the likely cause, and passes. So does `evenIfTheDesksAreShortOfProcessorTime`, since [slow desks warn sooner](../534-slow-desks-warn-sooner.md).
 
 ## Cost
 

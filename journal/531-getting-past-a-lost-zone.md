@@ -1,0 +1,36 @@
+# 531: Getting past a lost zone
+
+## Problem
+
+When a zone with 40,000 sessions was cut off, the last of them arrived after 4 s ([480](480-the-target-on-separate-machines.md)). That was put down to the overload.
+
+## Where the time goes
+
+| Step | Time |
+|---|---|
+| Noticing | 700 ms for a session that is owed an answer |
+| **Finding a front end that answers** | 500 ms for each silent scout. After three the search rested, until the first one's dial timed out at 2 s |
+| Connecting and logging in | About 70 µs of processor time at each end (`experiments/desk-cost`), so 0.25 s if twelve desks share them |
+| The password | One SHA-256 for each of the two checks |
+| The replay | From memory if the move is quick. A late one asks the archive twice, so delay breeds delay |
+
+Of a session's 17 other front ends, five were in the lost zone. So one session in 68 met three silent ones first, and one in 6,000 all five, which is 4.2 s. No test had had more than six front ends.
+
+## Options
+
+`LostZoneTest` silences six front ends of eighteen, with 1,500 sessions and an election, in simulated time. It is deterministic.
+
+| Change, by itself | Longest wait | Orders refused |
+|---|---|---|
+| None | Over 5.9 s | 53 |
+| A scout that TCP has not connected holds up the next for 100 ms, divided by the number of such scouts | 894 ms | 0 |
+| A front end names its zone's others at login, and they are tried last | 710 ms | 0 |
+
+Both are kept. [463](463-zones-in-the-client.md) rejected a list of addresses because clients may know other ones. As a hint it cannot do harm, and the first change covers those clients.
+The first does not cover front ends that are frozen, since their kernels still connect.
+
+| Not built | Why |
+|---|---|
+| A shorter head start for every silent scout | A desk that is taking thousands of sessions is silent too, and would get three times as many |
+| Sessions of one process share what they find | It would help the benchmark, whose threads have thousands, and not a trader with one |
+| Fewer round trips for a move ([L1](bugs/L1-a-move-takes-five-round-trips.md)) | Three instead of five need a question that a replica holds until the login has been sequenced. That saves two round trips to a replica, which is milliseconds within a site |
