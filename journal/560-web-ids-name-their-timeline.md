@@ -36,4 +36,5 @@ A server that restarts tells the keys again, so the telling ends after seven day
 
 - ccxt keeps a failure of `loadMarkets` for every later call, so the requests that it makes by itself must not carry the notice.
 - The server that lived through the restore kept its connection to the deleted SQLite file, and answered 503 for ever. It now drops a connection whose database is of another timeline.
+- The table's first form could end in a row of zeros, for a session with no requests before the first timeline. Snapshots drop such a row, so a replica that had loaded one numbered later rows differently. `DifferentialTest` found that, and the column now holds the next timeline's number, which is never 0.
 - The times of a server's latest orders were kept by record number, and would have been given to the orders that reused those numbers.

@@ -18,7 +18,10 @@ The manual had 112,000 words, and no page said in plain words how an order, marg
 
 - The example clients could not read the addresses that `up` prints, because they wanted commas.
 - The page on adding rules named two of the five modules that need the new jar, and had no step for a test or for the schema's version. With those steps, a scratch version 3 passed its own test and the recorded histories.
-- The page on deploying named the archive of 0.3.0.
+- The page on deploying named the archive of 0.3.0. The runbook for a migration did not say that the venue is left on cluster version 3.
+- No test had run the web server as its page deploys it. `DeployedWebTest` does, and found nothing wrong.
+
+These runbooks were followed on a local cluster from the release archive, and worked as printed: upgrade and rollback, a fenced replica, a misbehaving trader, a price near its ceiling, no quorum of feeds, keys, and migration. So were the examples of the pages for traders and operators. The runbooks that need several machines or lost disks were only read.
 
 ## The experiments' commits
 
