@@ -2,6 +2,7 @@ package meridian.replica;
 
 import java.lang.ref.WeakReference;
 import meridian.core.Core;
+import meridian.core.store.Store;
 import meridian.platform.Node;
 import meridian.platform.memory.HeapKeeper;
 
@@ -22,6 +23,11 @@ final class CoreMemory {
     CoreMemory(Node node) {
         keeper = new HeapKeeper(node);
         node.admin().gauge("state_bytes", "Memory that the core's state lies in", () -> stateBytes);
+        node.admin()
+                .gauge(
+                        "state_in_heap",
+                        "1 if the state lies in the heap, where it is slower",
+                        () -> Store.liesInHeap() ? 1 : 0);
         node.admin().gauge("open_orders", "Orders open on the whole venue", () -> openOrders);
         node.admin().gauge("capacity", "The most orders that may be open", () -> capacity);
         node.admin().gauge("footprint_bytes", "The most memory that the state can have taken", () -> footprintBytes);
@@ -57,6 +63,6 @@ final class CoreMemory {
         footprintBytes = core.footprintBytes();
         roomBytes = core.roomBytes();
         heapNeededBytes = core.heapNeededBytes();
-        keeper.poll(nowNanos, stateBytes + archiveBytes, core.sequence());
+        keeper.poll(nowNanos, (Store.liesInHeap() ? stateBytes : 0) + archiveBytes, core.sequence());
     }
 }

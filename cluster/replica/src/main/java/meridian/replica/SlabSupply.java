@@ -8,7 +8,7 @@ import meridian.core.store.SpareSlabs;
 /** Has a growing core's memory made in the background, where the first touch of fresh pages keeps no order waiting. */
 public final class SlabSupply {
     private final Executor background;
-    private final AtomicReference<SpareSlabs> made = new AtomicReference<>();
+    private final AtomicReference<SpareSlabs.Delivery> made = new AtomicReference<>();
     private boolean ordered;
 
     public SlabSupply(Executor background) {
@@ -22,7 +22,11 @@ public final class SlabSupply {
         }
         if (!ordered && core.wantsSpareSlabs()) {
             ordered = true;
-            background.execute(() -> made.set(SpareSlabs.delivery()));
+            SpareSlabs.Delivery delivery = core.orderSlabs();
+            background.execute(() -> {
+                delivery.run();
+                made.set(delivery);
+            });
         }
     }
 }

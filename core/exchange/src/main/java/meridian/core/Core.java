@@ -211,13 +211,17 @@ public final class Core extends ExchangeView implements RecordHandler {
         return new ReadAhead(state, handler);
     }
 
-    /** Whether it would like {@link SpareSlabs#delivery}, so that growing need not wait for fresh memory. */
+    /** Whether it would like to {@link #orderSlabs}, so that growing need not wait for fresh memory. */
     public boolean wantsSpareSlabs() {
         return state.store.spares.areLow();
     }
 
     /** It is optional, and changes no result. */
-    public void receive(SpareSlabs delivery) {
+    public SpareSlabs.Delivery orderSlabs() {
+        return state.store.spares.order();
+    }
+
+    public void receive(SpareSlabs.Delivery delivery) {
         state.store.spares.receive(delivery);
     }
 

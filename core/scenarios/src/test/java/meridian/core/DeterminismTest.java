@@ -44,10 +44,13 @@ class DeterminismTest {
     void theCoreHasNoClockRandomnessThreadFileOrHashOrder() {
         assertThat(CORE.contain("meridian.rules.v2.RulesV2") && CORE.contain(Core.class))
                 .isTrue();
-        // The recorded histories, and every cluster, show that the salt changes no result.
+        // The recorded histories, and every cluster, show that neither the salt nor the place of the state changes a
+        // result.
         noClasses()
                 .that()
                 .doNotBelongToAnyOf(HashSalt.class)
+                .and()
+                .haveNameNotMatching("meridian\\.core\\.store\\.(FlatMemory|Kernel)")
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(FORBIDDEN_CLASSES)

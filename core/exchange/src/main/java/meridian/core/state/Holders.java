@@ -22,7 +22,7 @@ public final class Holders {
     private final Positions positions;
     private final Accounts accounts;
     private final SummedSlabs bits;
-    private final WantedLines flippedWords;
+    private final WantedLines wanted;
 
     /** The bits that have yet to change. They change together, so that their cache misses overlap. */
     private final Numbers flips = new Numbers(AccountTable.GROUP);
@@ -40,7 +40,7 @@ public final class Holders {
         this.positions = positions;
         this.accounts = accounts;
         bits = new SummedSlabs(store);
-        flippedWords = new WantedLines(bits, AccountTable.GROUP);
+        wanted = store.wanted;
         position = new Position(positions);
     }
 
@@ -90,9 +90,9 @@ public final class Holders {
 
     private void flipBits() {
         for (int index = 0; index < flips.size; index++) {
-            flippedWords.word(flips.values[index] / Long.SIZE);
+            bits.wantWord(flips.values[index] / Long.SIZE);
         }
-        flippedWords.fetch();
+        wanted.fetch();
         for (int index = 0; index < flips.size; index++) {
             int word = flips.values[index] / Long.SIZE;
             bits.setLong(word, bits.getLong(word) ^ (1L << flips.values[index]));

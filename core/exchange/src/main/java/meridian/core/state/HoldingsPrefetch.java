@@ -6,7 +6,6 @@ import meridian.core.store.Numbers;
 /** The part of a {@link Prefetch} that fetches balances and positions. The side and the kind of book take no branch. */
 final class HoldingsPrefetch {
     private final State state;
-    private final Wanted wanted;
 
     // For each holding that is found through an index: its key, and its account, which later gives way to its bucket.
     private final long[] keys;
@@ -14,9 +13,8 @@ final class HoldingsPrefetch {
 
     private final Numbers margined;
 
-    HoldingsPrefetch(State state, Wanted wanted, int capacity) {
+    HoldingsPrefetch(State state, int capacity) {
         this.state = state;
-        this.wanted = wanted;
         keys = new long[2 * capacity + 1];
         places = new Numbers(2 * capacity);
         margined = new Numbers(capacity);
@@ -36,26 +34,26 @@ final class HoldingsPrefetch {
         int[] values = places.values;
         for (int place = 0; place < places.size; place++) {
             values[place] = Buckets.home(Account.peekHoldingsBlock(state.accounts, values[place]), keys[place]);
-            wanted.holdingBuckets.word(values[place]);
+            state.holdings.buckets.wantWord(values[place]);
         }
         for (int place = 0; place < margined.size; place++) {
-            wanted.marginRows.half(margined.values[place]);
+            state.balances.marginRows.wantWord(margined.values[place] >>> 1);
         }
     }
 
     void findRows() {
         for (int place = 0; place < margined.size; place++) {
-            wanted.balances.row(state.balances.marginRows.getInt(margined.values[place]));
+            state.balances.want(state.balances.marginRows.getInt(margined.values[place]));
         }
         int absent = 0;
         for (int place = 0; place < places.size; place++) {
             int row = state.holdings.buckets.peek(places.values[place], keys[place]);
             int isPosition = Buckets.kind(keys[place]);
-            wanted.positions.rowIf(isPosition, row);
-            wanted.balances.rowIf(1 - isPosition, row);
+            state.positions.wantIf(isPosition, row);
+            state.balances.wantIf(1 - isPosition, row);
             absent += isPosition & ((row - 1) >> (Integer.SIZE - 1));
         }
-        state.positions.wantFree(absent, 1, wanted.positions);
+        state.positions.wantFree(absent, 1);
         places.clear();
         margined.clear();
     }

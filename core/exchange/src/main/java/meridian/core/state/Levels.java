@@ -99,6 +99,12 @@ final class Levels extends KeyedTable {
         return -(level & PAIR_ONES) >>> Integer.SIZE - 1;
     }
 
+    /** A level's own line, and the first of its page. */
+    void wantLevel(int level) {
+        wantWord(page(level) * WIDTH);
+        wantWord(level * Level.WORDS);
+    }
+
     int peekNext(int page) {
         return (int) peek(page, NEXT);
     }

@@ -6,7 +6,7 @@ import meridian.core.store.Chains;
 final class LevelsPrefetch {
     private final Levels levels;
     private final Ladder ladder;
-    private final Wanted wanted;
+    private final Orders orders;
 
     // For each order, and from the third step on for each whose page is not at the head of its chain.
     private final long[] rungs;
@@ -15,10 +15,10 @@ final class LevelsPrefetch {
     private int count;
     private int steps;
 
-    LevelsPrefetch(State state, Wanted wanted, int capacity) {
+    LevelsPrefetch(State state, int capacity) {
         this.levels = state.levels;
         this.ladder = levels.ladder;
-        this.wanted = wanted;
+        this.orders = state.orders;
         rungs = new long[capacity];
         found = new int[capacity];
     }
@@ -26,8 +26,7 @@ final class LevelsPrefetch {
     /** All must come before the first step. */
     void expect(long rung) {
         rungs[count] = rung;
-        found[count] = levels.chains().bucket(Chains.hash(Levels.pageKey(rung)));
-        wanted.levelHeads.half(found[count++]);
+        found[count++] = levels.chains().wantHead(Chains.hash(Levels.pageKey(rung)));
     }
 
     /** Goes on from what has just been fetched. */
@@ -50,7 +49,7 @@ final class LevelsPrefetch {
     private void findPages() {
         for (int index = 0; index < count; index++) {
             found[index] = Levels.level(levels.chains().peekFirst(found[index]), rungs[index]);
-            wanted.level(found[index]);
+            levels.wantLevel(found[index]);
         }
     }
 
@@ -60,44 +59,42 @@ final class LevelsPrefetch {
             int level = found[index];
             long difference = levels.peekKey(Levels.page(level), Levels.WIDTH) ^ Levels.pageKey(rungs[index]);
             int misses = (int) (-difference >>> (Long.SIZE - 1) | difference >>> (Long.SIZE - 1));
-            wanted.orders.rowIf(1 - misses, Level.peekLast(levels, level));
+            orders.wantIf(1 - misses, Level.peekLast(levels, level));
             rungs[missed] = rungs[index];
             found[missed] = level;
             missed += misses;
         }
         count = missed;
-        levels.wantFree(missed, Levels.WIDTH, wanted.levels);
+        levels.wantFree(missed, Levels.WIDTH);
         for (int index = 0; index < count; index++) {
-            wanted.level(Levels.level(levels.chains().peekNext(Levels.page(found[index])), rungs[index]));
-            found[index] = ladder.chains().bucket(Ladder.hashOfMask(Levels.pageKey(rungs[index])));
-            wanted.ladderHeads.half(found[index]);
+            levels.wantLevel(Levels.level(levels.chains().peekNext(Levels.page(found[index])), rungs[index]));
+            found[index] = ladder.chains().wantHead(Ladder.hashOfMask(Levels.pageKey(rungs[index])));
         }
     }
 
     private void findMasks() {
         for (int index = 0; index < count; index++) {
-            wanted.ladder.row(ladder.chains().peekFirst(found[index]));
+            ladder.want(ladder.chains().peekFirst(found[index]));
         }
     }
 
     private void findHeadsOfNearPages() {
         for (int index = 0; index < count; index++) {
-            found[index] = levels.chains().bucket(Chains.hash(ladder.peekNear(Levels.pageKey(rungs[index]))));
-            wanted.levelHeads.half(found[index]);
+            found[index] = levels.chains().wantHead(Chains.hash(ladder.peekNear(Levels.pageKey(rungs[index]))));
         }
     }
 
     private void findNearPages() {
         for (int index = 0; index < count; index++) {
             found[index] = levels.chains().peekFirst(found[index]);
-            wanted.levels.row(found[index]);
+            levels.want(found[index]);
         }
     }
 
     private void findTheirNeighbours() {
         for (int index = 0; index < count; index++) {
             boolean isAfter = levels.peekKey(found[index], Levels.WIDTH) > Levels.pageKey(rungs[index]);
-            wanted.levels.row(isAfter ? levels.peekPrevious(found[index]) : levels.peekNext(found[index]));
+            levels.want(isAfter ? levels.peekPrevious(found[index]) : levels.peekNext(found[index]));
         }
     }
 }

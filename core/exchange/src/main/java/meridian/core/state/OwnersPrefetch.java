@@ -5,16 +5,14 @@ import meridian.core.store.Buckets;
 /** The part of a {@link Prefetch} that goes from a session and an order's reference to its account and its index entry. */
 final class OwnersPrefetch {
     private final State state;
-    private final Wanted wanted;
     private final int[] sessions;
     private final int[] accounts;
     private final long[] keys;
     private final int[] buckets;
     private int size;
 
-    OwnersPrefetch(State state, Wanted wanted, int capacity) {
+    OwnersPrefetch(State state, int capacity) {
         this.state = state;
-        this.wanted = wanted;
         sessions = new int[capacity];
         accounts = new int[capacity];
         keys = new long[capacity];
@@ -23,7 +21,7 @@ final class OwnersPrefetch {
 
     /** Returns the place under which to ask for what the later steps find. */
     int expect(int session, long orderRef) {
-        wanted.sessions.row(session);
+        state.sessions.want(session);
         sessions[size] = session;
         keys[size] = OrderIndex.orderKey(session, orderRef);
         return size++;
@@ -38,14 +36,14 @@ final class OwnersPrefetch {
     void findAccounts() {
         for (int place = 0; place < size; place++) {
             accounts[place] = (int) state.sessions.peek(sessions[place], Session.ACCOUNT);
-            wanted.accounts.row(accounts[place]);
+            state.accounts.want(accounts[place]);
         }
     }
 
     void findBuckets() {
         for (int place = 0; place < size; place++) {
             buckets[place] = Buckets.home(Account.peekIndexBlock(state.accounts, accounts[place]), keys[place]);
-            wanted.orderBuckets.word(buckets[place]);
+            state.openOrders.index.buckets.wantWord(buckets[place]);
         }
     }
 

@@ -3,6 +3,7 @@ package meridian.core.state;
 import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Numbers;
+import meridian.core.store.WantedLines;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -26,7 +27,9 @@ public final class Prefetch {
     private final Instruments instruments;
     private final Accounts accounts;
     private final Orders orders;
-    private final Wanted wanted;
+    private final Sessions sessions;
+    private final Levels levels;
+    private final WantedLines wanted;
     private final OwnersPrefetch owners;
     private final OwnersPrefetch rings;
     private final HoldingsPrefetch holdings;
@@ -59,13 +62,15 @@ public final class Prefetch {
         instruments = state.instruments;
         accounts = state.accounts;
         orders = state.orders;
-        wanted = new Wanted(state);
-        owners = new OwnersPrefetch(state, wanted, MOST_ORDERS);
-        rings = new OwnersPrefetch(state, wanted, REQUESTS + MOST_ORDERS);
-        holdings = new HoldingsPrefetch(state, wanted, REQUESTS + MOST_ORDERS);
-        sweeps = new SweepPrefetch(state, wanted, REQUESTS, MOST_ORDERS);
-        resting = new LevelsPrefetch(state, wanted, REQUESTS);
-        moving = new LevelsPrefetch(state, wanted, REQUESTS);
+        sessions = state.sessions;
+        levels = state.levels;
+        wanted = state.store.wanted;
+        owners = new OwnersPrefetch(state, MOST_ORDERS);
+        rings = new OwnersPrefetch(state, REQUESTS + MOST_ORDERS);
+        holdings = new HoldingsPrefetch(state, REQUESTS + MOST_ORDERS);
+        sweeps = new SweepPrefetch(state, REQUESTS, MOST_ORDERS);
+        resting = new LevelsPrefetch(state, REQUESTS);
+        moving = new LevelsPrefetch(state, REQUESTS);
     }
 
     public void expectOrder(int session, long orderRef, int instrument, Side side, long price, long quantity) {
@@ -88,14 +93,14 @@ public final class Prefetch {
     }
 
     public void expectLiquidation(int account, int instrument) {
-        wanted.accounts.row(account);
+        accounts.want(account);
         liquidated.add(account);
         liquidatedBooks.add(instrument);
     }
 
     /** For a request that needs no more, such as one that has been shed. */
     public void expectSession(int session) {
-        wanted.sessions.row(session);
+        sessions.want(session);
     }
 
     /** For the requests that are expected. */
@@ -198,7 +203,7 @@ public final class Prefetch {
     private void listNamed() {
         for (int index = 0; index < changing.size; index++) {
             named.add(owners.order(changing.values[index]));
-            wanted.orders.row(named.values[index]);
+            orders.want(named.values[index]);
         }
     }
 
@@ -247,8 +252,7 @@ public final class Prefetch {
             wantWhole(rings.order(place));
         }
         holdings.findRows();
-        orders.wantFree(
-                placing.size * 5 / 4 - named.size - met.size, joinedRings == 0 ? 1 : Order.WIDTH, wanted.orders);
+        orders.wantFree(placing.size * 5 / 4 - named.size - met.size, joinedRings == 0 ? 1 : Order.WIDTH);
         wanted.fetch();
 
         named.clear();
@@ -265,19 +269,19 @@ public final class Prefetch {
         if (side != null) {
             holdings.expect((int) orders.peek(order, Order.ACCOUNT), side, trades);
         }
-        wanted.level(Order.peekLevel(orders, order));
-        wanted.orders.row((int) orders.peek(order, Order.QUEUE.previous()));
-        wanted.orders.row((int) orders.peek(order, Order.QUEUE.next()));
+        levels.wantLevel(Order.peekLevel(orders, order));
+        orders.want((int) orders.peek(order, Order.QUEUE.previous()));
+        orders.want((int) orders.peek(order, Order.QUEUE.next()));
         int usesSecondLine = (int) orders.peek(order, Order.USES_SECOND_LINE);
-        wanted.orders.secondLineIf(usesSecondLine, order);
+        orders.wantSecondLineIf(usesSecondLine, order);
         picked.addIf(usesSecondLine, order);
     }
 
     private void listOwner(int order) {
         int session = (int) orders.peek(order, Order.SESSION);
         int account = (int) orders.peek(order, Order.ACCOUNT);
-        wanted.sessions.row(session);
-        wanted.accounts.row(account);
+        sessions.want(session);
+        accounts.want(account);
         owners.expectKey(account, OrderIndex.orderKey(session, orders.peek(order, Order.ORDER_REF)));
     }
 
@@ -295,8 +299,8 @@ public final class Prefetch {
     }
 
     private void wantWhole(int order) {
-        wanted.orders.row(order);
-        wanted.orders.secondLineIf(1, order);
+        orders.want(order);
+        orders.wantSecondLineIf(1, order);
     }
 
     private BookSide sideOf(int order) {

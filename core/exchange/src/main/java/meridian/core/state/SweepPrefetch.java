@@ -10,7 +10,6 @@ import meridian.core.store.Numbers;
 final class SweepPrefetch {
     private final Orders orders;
     private final Levels levels;
-    private final Wanted lines;
 
     /** By side of a book: its sweep, unless that is another side's. */
     private final short[] sweepOfSide = new short[2 * (Instruments.MAX_ID + 1)];
@@ -24,8 +23,7 @@ final class SweepPrefetch {
     private final Numbers queues;
     private final long[] wantedOfQueue;
 
-    SweepPrefetch(State state, Wanted lines, int takers, int makers) {
-        this.lines = lines;
+    SweepPrefetch(State state, int takers, int makers) {
         orders = state.orders;
         levels = state.levels;
         sweeps = new Numbers(takers);
@@ -46,7 +44,7 @@ final class SweepPrefetch {
             sweep = sweeps.size;
             sweepOfSide[side] = (short) sweep;
             sweeps.add(best);
-            lines.level(best);
+            levels.wantLevel(best);
             lastRungs[sweep] = 0;
             wanted[sweep] = 0;
         }
@@ -68,10 +66,10 @@ final class SweepPrefetch {
             queues.size = Math.max(0, Math.min(queues.size, most - makers.size));
         }
         for (int queue = 0; queue < queues.size; queue++) {
-            lines.orders.row(queues.values[queue]);
+            orders.want(queues.values[queue]);
         }
         for (int sweep = 0; sweep < sweeps.size; sweep++) {
-            lines.level(sweeps.values[sweep]);
+            levels.wantLevel(sweeps.values[sweep]);
         }
     }
 
@@ -101,7 +99,7 @@ final class SweepPrefetch {
             makers.add(row);
             long left = wantedOfQueue[queue] - orders.peek(row, Order.OPEN);
             int next = (int) orders.peek(row, Order.QUEUE.next());
-            lines.orders.secondLineIf(1 - noneNegative(left), row);
+            orders.wantSecondLineIf(1 - noneNegative(left), row);
             wantedOfQueue[queues.size] = left;
             queues.addIf(noneNegative((left - 1) | (next - 1)), next);
         }

@@ -1,6 +1,5 @@
 package meridian.core.store;
 
-import java.util.Arrays;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
@@ -84,12 +83,11 @@ public abstract class Blocks extends SummedSlabs {
         long last = last(bits);
         int moved = owners[bits].removeAt(owners[bits].size() - 1);
         if (last != block) {
-            System.arraycopy(
-                    slabOrNew(start(last) >>> BITS),
-                    place(start(last)),
-                    slabOrNew(start(block) >>> BITS),
-                    place(start(block)),
-                    1 << bits);
+            long[] from = slab(start(last) >>> BITS);
+            long[] to = slab(start(block) >>> BITS);
+            for (int word = 0; word < 1 << bits; word++) {
+                Words.store(to, offset(start(block)), word, Words.load(from, offset(start(last)), word));
+            }
             int number = slabPlaces.getInt(start(block) / WORDS) << BITS - bits | start(block) % WORDS >> bits;
             owners[bits].setInt(number, moved);
         }
@@ -101,11 +99,15 @@ public abstract class Blocks extends SummedSlabs {
     }
 
     private int takeStretch(int bits) {
-        if (!unused[bits].isEmpty()) {
-            return unused[bits].removeAt(unused[bits].size() - 1);
+        if (unused[bits].isEmpty()) {
+            unused[bits].addInt(usedWords);
+            usedWords = Math.addExact(usedWords, 1 << bits);
         }
-        usedWords = Math.addExact(usedWords, 1 << bits);
-        return usedWords - (1 << bits);
+        int start = unused[bits].removeAt(unused[bits].size() - 1);
+        for (int slab = start / WORDS; slab < start / WORDS + (1 << bits - BITS); slab++) {
+            slabOrNew(slab);
+        }
+        return start;
     }
 
     private void giveStretch(int bits, int start) {
@@ -116,13 +118,11 @@ public abstract class Blocks extends SummedSlabs {
     }
 
     private void clear(long block) {
-        for (int index = start(block); index < end(block); index += WORDS) {
-            Arrays.fill(slabOrNew(index >>> BITS), place(index), place(index) + Math.min(WORDS, 1 << bits(block)), 0);
+        for (int line = start(block); line < end(block); line += Words.PER_LINE) {
+            for (int word = 0; word < Words.PER_LINE; word++) {
+                Words.store(slab(line >>> BITS), offset(line), word, 0);
+            }
         }
-    }
-
-    private static int place(int index) {
-        return PADDING_WORDS + index % WORDS;
     }
 
     private static IntArrayList[] lists() {

@@ -71,10 +71,7 @@ public final class Buckets extends Blocks {
         int toPass = others;
         int bucket = home(block, key);
         do {
-            long[] slab = slabOrNull(bucket >>> BITS);
-            if (slab == null) {
-                return NONE;
-            }
+            long[] slab = slabOrAbsent(bucket >>> BITS);
             long start = offset(bucket);
             long head = Words.load(slab, start, 0);
             for (long found = matches(head, key); found != 0; found &= found - 1) {
@@ -107,7 +104,7 @@ public final class Buckets extends Blocks {
     public void add(long block, long entry) {
         int bucket = home(block, entry);
         while (true) {
-            long[] slab = slabOrNew(bucket >>> BITS);
+            long[] slab = slab(bucket >>> BITS);
             long free = ~Words.load(slab, offset(bucket), 0) & IN_USE;
             if (free != 0) {
                 change(slab, offset(bucket), free, entry, 1);
@@ -121,7 +118,7 @@ public final class Buckets extends Blocks {
 
     public void remove(long block, long entry) {
         for (int bucket = home(block, entry); ; bucket = next(block, bucket)) {
-            long[] slab = slabOrNew(bucket >>> BITS);
+            long[] slab = slab(bucket >>> BITS);
             long start = offset(bucket);
             long head = Words.load(slab, start, 0);
             for (long found = matches(head, entry); found != 0; found &= found - 1) {
@@ -148,7 +145,7 @@ public final class Buckets extends Blocks {
         }
         long block = take(bits(old) + (entries * Words.PER_LINE > 1 << bits(old) ? 1 : -1), owner);
         for (int bucket = start(old); bucket < end(old); bucket += Words.PER_LINE) {
-            check(slabOrNew(bucket >>> BITS), offset(bucket));
+            check(slab(bucket >>> BITS), offset(bucket));
             for (long used = getLong(bucket) & IN_USE; used != 0; used &= used - 1) {
                 add(block, getLong(bucket + word(used)));
             }
@@ -177,14 +174,12 @@ public final class Buckets extends Blocks {
         int[] values = rows.values;
         int size = 0;
         for (int bucket = start(block); bucket < end(block); bucket += Words.PER_LINE) {
-            long[] slab = slabOrNull(bucket >>> BITS);
-            if (slab != null) {
-                check(slab, offset(bucket));
-                for (int word = 1; word <= SLOTS; word++) {
-                    long entry = Words.load(slab, offset(bucket), word);
-                    values[size] = row(entry);
-                    size += ~((kindAndId(entry) - lowest) | (highest - kindAndId(entry))) >>> (Integer.SIZE - 1);
-                }
+            long[] slab = slabOrAbsent(bucket >>> BITS);
+            check(slab, offset(bucket));
+            for (int word = 1; word <= SLOTS; word++) {
+                long entry = Words.load(slab, offset(bucket), word);
+                values[size] = row(entry);
+                size += ~((kindAndId(entry) - lowest) | (highest - kindAndId(entry))) >>> (Integer.SIZE - 1);
             }
         }
         rows.size = size;
@@ -215,13 +210,11 @@ public final class Buckets extends Blocks {
         int base = kind << Layout.SHORT_ID_BITS;
         int leastGap = Integer.MAX_VALUE;
         for (int bucket = start(block); bucket < end(block); bucket += Words.PER_LINE) {
-            long[] slab = slabOrNull(bucket >>> BITS);
-            if (slab != null) {
-                check(slab, offset(bucket));
-                for (int word = 1; word <= SLOTS; word++) {
-                    int gap = kindAndId(Words.load(slab, offset(bucket), word)) - base - id - 1;
-                    leastGap = Math.min(leastGap, gap & Integer.MAX_VALUE);
-                }
+            long[] slab = slabOrAbsent(bucket >>> BITS);
+            check(slab, offset(bucket));
+            for (int word = 1; word <= SLOTS; word++) {
+                int gap = kindAndId(Words.load(slab, offset(bucket), word)) - base - id - 1;
+                leastGap = Math.min(leastGap, gap & Integer.MAX_VALUE);
             }
         }
         return leastGap < ID_ONES - id ? id + 1 + leastGap : 0;
@@ -231,7 +224,7 @@ public final class Buckets extends Blocks {
     public boolean hasAny(long block, int kind, BitSet ids) {
         boolean found = false;
         for (int bucket = start(block); bucket < end(block) && block != 0; bucket += Words.PER_LINE) {
-            check(slabOrNew(bucket >>> BITS), offset(bucket));
+            check(slab(bucket >>> BITS), offset(bucket));
             for (int word = 1; word <= SLOTS; word++) {
                 found |= ids.get(kindAndId(getLong(bucket + word)) ^ (kind << Layout.SHORT_ID_BITS));
             }

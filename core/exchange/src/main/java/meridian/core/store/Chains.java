@@ -83,9 +83,11 @@ public final class Chains {
         rows--;
     }
 
-    /** For reading ahead: where {@link #first} looks. */
-    public WantedLines wantedHeads(int capacity) {
-        return new WantedLines(heads, capacity);
+    /** For reading ahead: wants what {@link #first} looks at, and returns the {@link #bucket}. */
+    public int wantHead(int hash) {
+        int bucket = bucket(hash);
+        heads.wantWord(bucket >>> 1);
+        return bucket;
     }
 
     /** By many buckets at a time, so that the cache misses on their rows overlap. */

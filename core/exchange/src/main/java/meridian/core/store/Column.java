@@ -31,6 +31,12 @@ public record Column(
         return minuend == null ? read(slab, start) : minuend.read(slab, start) - read(slab, start);
     }
 
+    /** The same in a copy of a row. */
+    long value(long[] words) {
+        long stored = narrow(words[word] >>> shift);
+        return minuend == null ? stored : minuend.value(words) - stored;
+    }
+
     long read(long[] slab, long start) {
         return narrow(Words.load(slab, start, word) >>> shift);
     }

@@ -31,7 +31,9 @@ public abstract class Cursor {
 
     /** Takes any ID at all, and returns whether a table whose rows are IDs has such a record. */
     protected final boolean moveToId(int id, int width) {
-        if (table.slabOrNull(id, width) == null) {
+        if (Slabs.FLAT && store.trusting
+                ? id <= 0 || id > table.highestRow() || table.peekKey(id, width) == 0
+                : table.slabOrNull(id, width) == null) {
             return false;
         }
         moveTo(id, width);
@@ -46,8 +48,10 @@ public abstract class Cursor {
     /** Checks the seal against the first words of the row, and so takes the others to be 0. With none, it checks nothing. */
     protected final void moveTo(int row, int width, int checkedWords) {
         table.beforeUse(row, checkedWords);
-        this.slab = table.slab(row, width);
-        this.start = Rows.start(row, width);
+        if (!Slabs.FLAT) {
+            this.slab = table.slab(row, width);
+        }
+        this.start = table.start(row, width);
         this.row = row;
         keyFactor = Table.keyFactor(key());
     }
@@ -150,6 +154,6 @@ public abstract class Cursor {
 
     private long[] slab() {
         // Unless the compiler knows that it is no null, it fences every unchecked access.
-        return Objects.requireNonNull(slab);
+        return Slabs.FLAT ? null : Objects.requireNonNull(slab);
     }
 }

@@ -16,7 +16,6 @@ import org.agrona.BufferUtil;
  * The copy lies outside the heap, where it would stay as old garbage, and must be closed.
  */
 public final class FrozenTable implements Records, AutoCloseable {
-    private static final long START = -Slabs.PADDING_WORDS * Long.BYTES;
 
     /** It must cover the venue, the assets and the instruments, whose cursors write without moving. */
     private static final int MOST_SLABS_AT_ONCE = 8;
@@ -34,12 +33,15 @@ public final class FrozenTable implements Records, AutoCloseable {
     /** The table's own slabs, until they have been copied. */
     private long[][] originals;
 
+    private Table table;
+
     private UndoLog undoLog;
     private RankedRows rows;
     private int loaded = -1;
 
     /** For the thread that owns the table. */
     public FrozenTable(Table table) {
+        this.table = table;
         name = table.name();
         columns = table.columns().toArray(Column[]::new);
         width = table.width;
@@ -77,10 +79,12 @@ public final class FrozenTable implements Records, AutoCloseable {
             if (slab != null) {
                 int used = Math.min(Slabs.WORDS, (highestRow + 1) * width - index * Slabs.WORDS);
                 memory[index] = ByteBuffer.allocateDirect(used * Long.BYTES).order(ByteOrder.nativeOrder());
-                slabs[index] = memory[index].asLongBuffer().put(slab, Slabs.PADDING_WORDS, used);
+                slabs[index] = memory[index].asLongBuffer();
+                table.copy(slab, index, BufferUtil.address(memory[index]), memory[index].capacity());
             }
         }
         originals = null;
+        table = null;
         if (undoLog != null) {
             undoLog.undoAll(this::undo);
         }
@@ -126,7 +130,7 @@ public final class FrozenTable implements Records, AutoCloseable {
     private long[] load(int row) {
         if (row != loaded) {
             slabs[row * width / Slabs.WORDS].get(row * width % Slabs.WORDS, words);
-            invariant(Words.isSealed(words, START, row, width), "a copied row matches its seal");
+            invariant(Words.isSealed(words, row), "a copied row matches its seal");
             loaded = row;
         }
         return words;
@@ -139,7 +143,7 @@ public final class FrozenTable implements Records, AutoCloseable {
 
     @Override
     public long get(int row, Column column) {
-        return column.value(load(row), START);
+        return column.value(load(row));
     }
 
     @Override

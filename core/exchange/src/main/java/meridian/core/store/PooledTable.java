@@ -13,11 +13,11 @@ public abstract class PooledTable extends Table {
     }
 
     /** Lists the first words of the free rows that will be taken next. */
-    public final void wantFree(int rows, int words, WantedLines wanted) {
+    public final void wantFree(int rows, int words) {
         for (int others = 0; others < rows; others++) {
             int row = others < free ? freeRows.getInt(free - 1 - others) : highestRow() + 1 + others - free;
             for (int word = 0; word < words; word += Words.PER_LINE) {
-                wanted.word(row * width + word);
+                wantWord(row * width + word);
             }
         }
     }

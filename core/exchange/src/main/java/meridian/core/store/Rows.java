@@ -38,9 +38,21 @@ abstract class Rows extends Slabs {
         touchWords(rows, width);
     }
 
-    static long start(int row, int width) {
-        int bits = Integer.numberOfTrailingZeros(width);
-        return ((long) row & (WORDS >> bits) - 1) * Long.BYTES << bits;
+    /** See {@link #wantWord}. It is for a row's first line. */
+    public final void want(int row) {
+        wantWord(row * width);
+    }
+
+    public final void wantIf(int isWanted, int row) {
+        wantWordIf(isWanted, row * width);
+    }
+
+    public final void wantSecondLineIf(int isWanted, int row) {
+        wantWordIf(isWanted, row * width + Words.PER_LINE);
+    }
+
+    final long start(int row, int width) {
+        return offset(row * width);
     }
 
     final long[] slabOrNull(int row, int width) {

@@ -1,102 +1,116 @@
 package meridian.core.store;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * A large, sparse array of zeros, in slabs of 128 KB that never move. All of the core's state lies in such slabs.
+ * A large, sparse array of zeros, in slabs of 128 KB that never move. All of the core's state lies in such slabs. A place is named by its
+ * slab and an {@link #offset}.
  *
- * <p>With the nodes' JVM options a slab is never copied in a young pause, lies in huge pages, and begins on a cache line,
- * which lets rows be aligned. Only speed depends on any of that.
+ * <p>In {@link FlatMemory} the slabs lie side by side. The offset is then an address, and a slab is only a token that says it has been made.
+ * Otherwise each is an array. With the nodes' JVM options that is never copied in a young pause, lies in huge pages, and begins on a cache line.
+ * Only speed depends on any of that.
  *
- * <p>Access within a slab is unchecked, since its length lies in a cache line of its own. That is safe because all have the
- * same length, and {@link #offset} cannot name a place beyond it.
+ * <p>Access is unchecked. That is safe because an offset cannot lie beyond the region, or beyond the length that all the arrays have.
  */
 public class Slabs {
+    static final boolean FLAT = FlatMemory.IN_USE;
     static final int BITS = 14;
     static final int WORDS = 1 << BITS;
-
+    static final long BYTES = (long) WORDS * Long.BYTES;
     /** With the array's header, this fills the two cache lines that a processor fetches as a pair. */
-    static final int PADDING_WORDS = 14;
+    private static final int PADDING_WORDS = 14;
 
     static final long FIRST_OFFSET = UnsafeApi.arrayBaseOffset(long[].class) + PADDING_WORDS * Long.BYTES;
 
     /** Stands in for every slab that has not been made, and is never written to. */
-    private static final long[] ABSENT = newSlab();
+    private static final long[] ABSENT = new long[PADDING_WORDS + WORDS];
+    /** To give a slab's pages back breaks up a huge one, so a region keeps as many for its own use. */
+    private static final int MOST_IDLE_SLABS = 128;
+
+    private static final long LARGEST_SMALL_PAGE_BYTES = 1 << 16;
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
     protected long touched;
 
+    private final long region;
+    private final WantedLines wanted;
     private final SpareSlabs spares;
+    private final BitSet idle = new BitSet();
     private long[][] slabs = new long[1][];
-
     /** The same with {@link #ABSENT} for null, so that reading takes no branch. Its length is a power of two. */
     private long[][] readable = {ABSENT};
 
     public Slabs(Store store) {
         this.spares = store.spares;
+        this.wanted = store.wanted;
+        this.region = spares.memory.newRegion();
     }
 
     static long[] newSlab() {
-        return new long[PADDING_WORDS + WORDS];
+        return FLAT ? ABSENT : new long[ABSENT.length];
     }
 
-    /** How many bytes a word lies after the first of its slab. */
-    static long offset(int word) {
-        return ((long) word & WORDS - 1) * Long.BYTES;
+    /** Where a word lies in its slab. It takes any index at all. */
+    final long offset(int word) {
+        return FLAT ? region + (word & (long) Integer.MAX_VALUE) * Long.BYTES : ((long) word & WORDS - 1) * Long.BYTES;
     }
 
     /** Takes any index at all. */
     public final long getLong(int index) {
-        return Words.load(slabOrAbsent(index >>> BITS), offset(index), 0);
+        return FLAT && index < 0 ? 0 : Words.load(slabOrAbsent(index >>> BITS), offset(index), 0);
     }
 
-    /** For reading ahead: as {@link #getLong}, but an index beyond the last slab gives some other word. */
+    /** For reading ahead: as {@link #getLong}, but an index beyond the last slab may give some other word. */
     public final long peekLong(int index) {
         return Words.load(anySlab(index >>> BITS), offset(index), 0);
     }
 
-    /** Starts bringing into the cache the word at each of these numbers times a stride. They need not exist. */
-    public final void touchWords(Numbers numbers, int stride) {
-        touchWords(numbers.values, numbers.size, stride);
-    }
-
-    final void touchWords(int[] values, int size, int stride) {
-        // The shorter this loop, the more of its loads the processor has under way at once.
-        long[][] all = readable;
-
-        long sum = 0;
-        for (int index = 0; index < size; index++) {
-            int word = values[index] * stride;
-            sum += Words.load(Objects.requireNonNull(all[word >>> BITS & all.length - 1]), offset(word), 0);
-        }
-        touched = sum;
-    }
-
     /** Counts in halves of words, and takes any index at all. */
     public final int getInt(int index) {
-        return UnsafeApi.getInt(slabOrAbsent(index >>> BITS + 1), halfOffset(index));
+        return (int) (getLong(index >>> 1) >>> index * Integer.SIZE);
+    }
+
+    /** Has the next {@link WantedLines#fetch} bring in a word's line, which need not exist. */
+    public final void wantWord(int index) {
+        wantWordIf(1, index);
+    }
+
+    /** Only if {@code isWanted} is 1 and not if it is 0, without a branch, since that is often a coin toss. */
+    public final void wantWordIf(int isWanted, int index) {
+        wanted.addIf(isWanted, anySlab(index >>> BITS), offset(index));
+    }
+
+    /** Starts bringing into the cache the word at each of these numbers times a stride. They need not exist. */
+    public final void touchWords(Numbers numbers, int stride) {
+        int[] values = numbers.values;
+        long sum = 0;
+        for (int index = 0; index < numbers.size; index++) {
+            sum += peekLong(values[index] * stride);
+        }
+        touched = sum;
     }
 
     final long[] slabOrNull(int slab) {
         return slab >= 0 && slab < slabs.length ? slabs[slab] : null;
     }
 
-    /** Throws unless it has been made. */
+    /** It must have been made, or this may throw. */
     final long[] slab(int slab) {
         // Unless the compiler knows that it is no null, it fences every unchecked access.
-        return Objects.requireNonNull(slabs[slab]);
+        return FLAT ? ABSENT : Objects.requireNonNull(slabs[slab]);
     }
 
     /** For reading only. */
     final long[] slabOrAbsent(int slab) {
-        return slab < readable.length ? anySlab(slab) : ABSENT;
+        return !FLAT && slab < readable.length ? anySlab(slab) : ABSENT;
     }
 
     /** For reading ahead. */
     final long[] anySlab(int slab) {
-        return Objects.requireNonNull(readable[slab & readable.length - 1]);
+        return FLAT ? ABSENT : Objects.requireNonNull(readable[slab & readable.length - 1]);
     }
 
     final long[] slabOrNew(int slab) {
@@ -104,13 +118,32 @@ public class Slabs {
         return Objects.requireNonNull(found == null ? add(slab) : found);
     }
 
+    /** For any thread. It copies the start of a slab to an address. */
+    final void copy(long[] slab, int index, long to, long bytes) {
+        UnsafeApi.copyMemory(FLAT ? null : slab, offset(index * WORDS) + (FLAT ? 0 : FIRST_OFFSET), null, to, bytes);
+    }
+
     /** Lets any table have this slab, which must hold only zeros. */
     final void release(int slab) {
-        if (slabOrNull(slab) != null) {
-            spares.takeBack(slabs[slab]);
-            slabs[slab] = null;
-            readable[slab] = ABSENT;
+        if (slabOrNull(slab) == null) {
+            return;
         }
+        spares.takeBack(slabs[slab]);
+        slabs[slab] = null;
+        readable[slab] = ABSENT;
+        idle.set(slab, FLAT);
+        if (idle.cardinality() > MOST_IDLE_SLABS) {
+            discardIdle();
+        }
+    }
+
+    private void discardIdle() {
+        for (int first = idle.nextSetBit(0); first >= 0; first = idle.nextSetBit(idle.nextClearBit(first))) {
+            long from = (region + first * BYTES + LARGEST_SMALL_PAGE_BYTES - 1) & -LARGEST_SMALL_PAGE_BYTES;
+            long to = (region + idle.nextClearBit(first) * BYTES) & -LARGEST_SMALL_PAGE_BYTES;
+            Kernel.advise(from, to - from, Kernel.DISCARD);
+        }
+        idle.clear();
     }
 
     private long[] add(int slab) {
@@ -121,13 +154,13 @@ public class Slabs {
             Arrays.fill(readable, before, slabs.length, ABSENT);
         }
         slabs[slab] = readable[slab] = spares.take();
+        if (FLAT) {
+            idle.clear(slab);
+            spares.onGrowth(region + slab * BYTES, slab);
+        }
         onAdded(slab);
         return slabs[slab];
     }
 
     void onAdded(int slab) {}
-
-    static long halfOffset(int index) {
-        return FIRST_OFFSET + ((long) index & 2 * WORDS - 1) * Integer.BYTES;
-    }
 }

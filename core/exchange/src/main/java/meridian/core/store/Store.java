@@ -14,6 +14,8 @@ public final class Store {
     private static final int STEPS_PER_SLAB = 1_024;
 
     public final SpareSlabs spares = new SpareSlabs();
+    public final WantedLines wanted = new WantedLines();
+
     long hash;
 
     /** Is 0 while rows can be used with no more ado: the store is trusting, and no table is being copied. */
@@ -55,6 +57,11 @@ public final class Store {
     /** For any thread. */
     synchronized void countCopies(int change) {
         copies += change;
+    }
+
+    /** Otherwise every state of this process lies in {@link FlatMemory}. */
+    public static boolean liesInHeap() {
+        return !Slabs.FLAT;
     }
 
     public long hash() {

@@ -4,7 +4,6 @@ import static meridian.core.store.Invariant.invariant;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.agrona.UnsafeApi;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -33,10 +32,9 @@ public class SummedSlabs extends Slabs {
 
     /** Counts in halves of words. */
     public final void setInt(int index, int value) {
-        long[] slab = slabOrNew(index >>> BITS + 1);
-        long before = Words.load(slab, offset(index >>> 1), 0);
-        UnsafeApi.putInt(slab, halfOffset(index), value);
-        sums[index >>> BITS + 1] += Words.load(slab, offset(index >>> 1), 0) - before;
+        long word = getLong(index >>> 1);
+        int shift = index * Integer.SIZE;
+        setLong(index >>> 1, word ^ Integer.toUnsignedLong((int) (word >>> shift) ^ value) << shift);
     }
 
     /** Fault injection: flips a bit as failing memory would, with no word to the sum. */
@@ -51,9 +49,10 @@ public class SummedSlabs extends Slabs {
     /** Checks one of those, counted from 0. */
     final void scrub(int place) {
         long[] slab = slabOrNull(used.getInt(place));
+        long start = offset(used.getInt(place) * WORDS);
         long sum = 0;
-        for (int word = 0; slab != null && word < slab.length; word++) {
-            sum += slab[word];
+        for (int word = 0; slab != null && word < WORDS; word++) {
+            sum += Words.load(slab, start, word);
         }
         invariant(sum == sums[used.getInt(place)], "an index matches its sum");
     }

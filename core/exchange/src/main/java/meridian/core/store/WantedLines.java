@@ -1,50 +1,39 @@
 package meridian.core.store;
 
-/** Cache lines of one table or index that are about to be needed. They need not exist. */
+import java.util.Objects;
+import org.agrona.UnsafeApi;
+
+/** Cache lines of any tables that are about to be needed. */
 public final class WantedLines {
-    private final Slabs memory;
-    private final int wordsPerRow;
-    private final int[] words;
+    /** What is wanted beyond so many is forgotten. */
+    private static final int CAPACITY = 8_192;
+
+    private static final long FIRST = UnsafeApi.arrayBaseOffset(long[].class);
+
+    private final long[][] slabs = new long[Slabs.FLAT ? 0 : CAPACITY][];
+    private final long[] offsets = new long[CAPACITY];
     private int size;
 
-    /** @param capacity a power of two; what is wanted beyond that many is forgotten */
-    public WantedLines(Slabs memory, int capacity) {
-        this.memory = memory;
-        this.wordsPerRow = memory instanceof Rows rows ? rows.width : 1;
-        this.words = new int[capacity];
-    }
+    /** Keeps the compiler from dropping the loads. */
+    long touched;
 
-    public void word(int index) {
-        words[size++ & words.length - 1] = index;
-    }
-
-    /** Counts in halves of words. */
-    public void half(int index) {
-        word(index >>> 1);
-    }
-
-    /** Its first line. */
-    public void row(int row) {
-        word(row * wordsPerRow);
-    }
-
-    /** Only if {@code wanted} is 1 and not if it is 0, without a branch, since that is often a coin toss. */
-    public void rowIf(int wanted, int row) {
-        words[size & words.length - 1] = row * wordsPerRow;
-        size += wanted;
-    }
-
-    /** Likewise. */
-    public void secondLineIf(int wanted, int row) {
-        words[size & words.length - 1] = row * wordsPerRow + Words.PER_LINE;
-        size += wanted;
+    void addIf(int wanted, long[] slab, long offset) {
+        int place = size & CAPACITY - 1;
+        if (!Slabs.FLAT) {
+            slabs[place] = slab;
+        }
+        UnsafeApi.putLong(Objects.requireNonNull(offsets), FIRST + (long) place * Long.BYTES, offset);
+        size = place + wanted;
     }
 
     /** Starts bringing them all into the cache, and forgets them. */
     public void fetch() {
-        if (size > 0) {
-            memory.touchWords(words, Math.min(size, words.length), 1);
-            size = 0;
+        // The shorter this loop, the more of its loads the processor has under way at once.
+        long sum = 0;
+        for (int place = 0; place < size; place++) {
+            sum += Words.load(Slabs.FLAT ? null : Objects.requireNonNull(slabs[place]), offsets[place], 0);
         }
+        touched = sum;
+        size = 0;
     }
 }

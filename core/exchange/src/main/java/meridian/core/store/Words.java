@@ -23,18 +23,37 @@ final class Words {
     private Words() {}
 
     static long load(long[] slab, long start, int word) {
-        return UnsafeApi.getLong(slab, start + (long) word * Long.BYTES + Slabs.FIRST_OFFSET);
+        long at = start + (long) word * Long.BYTES;
+        return Slabs.FLAT ? UnsafeApi.getLong(at) : UnsafeApi.getLong(slab, at + Slabs.FIRST_OFFSET);
     }
 
     /** Leaves the seal as it was. */
     static void store(long[] slab, long start, int word, long value) {
-        UnsafeApi.putLong(slab, start + (long) word * Long.BYTES + Slabs.FIRST_OFFSET, value);
+        long at = start + (long) word * Long.BYTES;
+        if (Slabs.FLAT) {
+            UnsafeApi.putLong(at, value);
+        } else {
+            UnsafeApi.putLong(slab, at + Slabs.FIRST_OFFSET, value);
+        }
     }
 
     /** Moves the seal by the difference, so that a damaged row stays visibly damaged. */
     static void add(long[] slab, long start, int word, long change) {
         store(slab, start, word, load(slab, start, word) + change);
-        store(slab, start, SEAL, load(slab, start, SEAL) + change * ((long) word * WEIGHT_STEP - 1));
+        store(slab, start, SEAL, load(slab, start, SEAL) + change * weightOf(word));
+    }
+
+    private static long weightOf(int word) {
+        return (long) word * WEIGHT_STEP - 1;
+    }
+
+    /** For a copy of a row. */
+    static boolean isSealed(long[] words, int row) {
+        long sum = row;
+        for (int word = 0; word < words.length; word++) {
+            sum += words[word] * weightOf(word);
+        }
+        return sum == 0;
     }
 
     static boolean isSealed(long[] slab, long start, int row, int width) {

@@ -18,7 +18,9 @@ class SpareSlabsTest {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         for (int round = 0; round < 5; round++) {
             while (store.spares.areLow()) {
-                store.spares.receive(SpareSlabs.delivery());
+                SpareSlabs.Delivery delivery = store.spares.order();
+                delivery.run();
+                store.spares.receive(delivery);
             }
             long before = threads.getCurrentThreadAllocatedBytes();
             grow(50);
