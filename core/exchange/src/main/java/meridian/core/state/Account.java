@@ -16,7 +16,7 @@ public final class Account extends Cursor {
 
     // They are placed by hand, to fit one cache line.
     private static final Column CLEARING_SESSION = LAYOUT.inWord(2).unsigned("clearingSessionId", Layout.ID_BITS);
-    private static final Column FIRST_SESSION = LAYOUT.inWord(2).unsigned("firstSessionId", Layout.ID_BITS);
+    static final Column FIRST_SESSION = LAYOUT.inWord(2).unsigned("firstSessionId", Layout.ID_BITS);
     private static final Column BLOCKED = LAYOUT.inWord(3).unsigned("blocked", Layout.FLAG_BITS);
     private static final Column MAX_OPEN_ORDERS = LAYOUT.inWord(2).unsigned("maxOpenOrders", Layout.ID_BITS);
     private static final Column STALLS = LAYOUT.inWord(3).unsigned("stalls", 3);

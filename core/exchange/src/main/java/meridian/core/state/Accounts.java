@@ -9,7 +9,11 @@ import meridian.core.store.SummedSlabs;
 public final class Accounts extends DenseTable {
     public static final int MAX_ID = 999_999;
 
+    public static final int RENEWAL_WORDS = 3;
+
     public final Places places;
+    /** What was learnt when the margin of each was last worked out. */
+    public final SummedSlabs renewals;
 
     /** How many each has open. Few have any, and the row is full. */
     final SummedSlabs icebergs;
@@ -19,6 +23,7 @@ public final class Accounts extends DenseTable {
     Accounts(Store store) {
         super(store, Account.LAYOUT);
         places = new Places(store);
+        renewals = new SummedSlabs(store);
         icebergs = new SummedSlabs(store);
         opened = new AccountSet(store);
     }

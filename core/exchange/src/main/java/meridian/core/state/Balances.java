@@ -79,6 +79,15 @@ public final class Balances extends AccountTable {
         touchedAccounts.add(account, perpetual);
     }
 
+    /** For reading ahead: the step before {@link #wantMargin}. */
+    void wantMarginRow(int account) {
+        marginRows.wantWord(account >>> 1);
+    }
+
+    void wantMargin(int account) {
+        want(marginRows.getInt(account));
+    }
+
     /** Not yet checked, or {@link #NONE}. */
     int rowOf(int account, int asset) {
         return asset == Assets.MARGIN_ASSET ? marginRow(account) : locate(account, asset);

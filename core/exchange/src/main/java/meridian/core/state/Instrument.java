@@ -450,8 +450,8 @@ public final class Instrument extends Cursor {
 
     /** Whether a liquidation may close a position of this size. A suspect price in its favour may be the true one. */
     public boolean allowsLiquidating(long size, long nowNanos) {
-        boolean reprieved = suspectPrice() != 0 && Long.signum(suspectPrice() - indexPrice()) == Long.signum(size);
-        return size != 0 && status() == InstrumentStatus.Open && !reprieved && hasLiveIndex(nowNanos);
+        boolean reprieved = suspect != 0 && Long.signum(suspectPrice() - indexPrice()) == Long.signum(size);
+        return size != 0 && isOpen() && !reprieved && hasLiveIndex(nowNanos);
     }
 
     /** In millionths of a price unit. */

@@ -10,7 +10,7 @@ import meridian.core.store.Layout;
 public final class Position extends AccountCursor {
     private static final int WIDTH = 8;
     static final Layout LAYOUT = new Layout("position", WIDTH);
-    private static final Column SIZE = LAYOUT.number("size");
+    static final Column SIZE = LAYOUT.number("size");
     private static final Column COST = LAYOUT.number("cost");
     private static final Column PAID = LAYOUT.number("paidFundingIndex");
     private static final Column BUYS = LAYOUT.number("buys");

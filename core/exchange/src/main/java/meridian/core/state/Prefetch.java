@@ -2,6 +2,7 @@ package meridian.core.state;
 
 import static meridian.core.store.Table.NONE;
 
+import meridian.core.store.Layout;
 import meridian.core.store.Numbers;
 import meridian.core.store.WantedLines;
 import meridian.protocol.sbe.Side;
@@ -33,6 +34,7 @@ public final class Prefetch {
     private final OwnersPrefetch owners;
     private final OwnersPrefetch rings;
     private final HoldingsPrefetch holdings;
+    private final AccountsPrefetch valued;
     private final SweepPrefetch sweeps;
     private final LevelsPrefetch resting;
     private final LevelsPrefetch moving;
@@ -68,6 +70,7 @@ public final class Prefetch {
         owners = new OwnersPrefetch(state, MOST_ORDERS);
         rings = new OwnersPrefetch(state, REQUESTS + MOST_ORDERS);
         holdings = new HoldingsPrefetch(state, REQUESTS + MOST_ORDERS);
+        valued = new AccountsPrefetch(state, 2 * REQUESTS);
         sweeps = new SweepPrefetch(state, REQUESTS, MOST_ORDERS);
         resting = new LevelsPrefetch(state, REQUESTS);
         moving = new LevelsPrefetch(state, REQUESTS);
@@ -92,9 +95,10 @@ public final class Prefetch {
         prices[place] = price;
     }
 
-    public void expectLiquidation(int account, int instrument) {
-        accounts.want(account);
-        liquidated.add(account);
+    public void expectLiquidation(int account, int instrument, int firstCounterparty) {
+        valued.expect(account);
+        valued.expect(firstCounterparty);
+        liquidated.add(account & (1 << Layout.ID_BITS) - 1);
         liquidatedBooks.add(instrument);
     }
 
@@ -106,19 +110,23 @@ public final class Prefetch {
     /** For the requests that are expected. */
     public void run() {
         instruments.touchWhole(books);
+        instruments.touchWhole(liquidatedBooks);
         wanted.fetch();
-        if (owners.size() + liquidated.size > 1) {
-            mostMet = ORDERS * owners.size();
+        if (owners.size() > 1 || liquidated.size > 0) {
+            mostMet = ORDERS * (owners.size() + liquidated.size);
             owners.findAccounts();
             listPlaced();
-            listLiquidated();
             step();
             owners.findBuckets();
+            valued.findBuckets();
+            valued.findSessions();
             listJoinedRings();
             step();
             listNamed();
+            valued.findPositions();
             step();
             listReplaced();
+            listLiquidated();
             owners.clear();
             fetchAroundOrders();
         }
@@ -150,6 +158,18 @@ public final class Prefetch {
         met.clear();
     }
 
+    /** For those of 64 accounts that have a bit. */
+    public void beforeValuing(int firstAccount, long bits) {
+        for (long left = bits; left != 0; left &= left - 1) {
+            valued.expect(firstAccount + Long.numberOfTrailingZeros(left));
+        }
+        wanted.fetch();
+        valued.findBuckets();
+        wanted.fetch();
+        valued.findPositions();
+        wanted.fetch();
+    }
+
     void beforeCancelling(Numbers rows) {
         for (int index = 0; index < rows.size; index++) {
             met.add(rows.values[index]);
@@ -169,6 +189,7 @@ public final class Prefetch {
         while (sweeps.isGoing()) {
             step();
         }
+        sweeps.clear();
     }
 
     private void listPlaced() {
@@ -184,9 +205,13 @@ public final class Prefetch {
 
     private void listLiquidated() {
         for (int index = 0; index < liquidated.size; index++) {
-            BookSide side = instruments.peekSide(liquidatedBooks.values[index], 0);
-            if (side != null) {
-                holdings.expect(liquidated.values[index], side, 0);
+            long size = valued.size(liquidated.values[index], liquidatedBooks.values[index]);
+            BookSide makers = instruments.peekSide(liquidatedBooks.values[index], size < 0 ? 1 : 0);
+            if (makers != null && size != 0) {
+                long mark = makers.instrument.referencePrice();
+                long mostRoom = mark * (2 * makers.instrument.maintenanceMarginBps() / 5) / Arithmetic.BPS;
+                long grid = makers.instrument.grid;
+                sweeps.expect(makers, (mark - makers.signed(mostRoom)) / grid * grid, Math.abs(size));
             }
         }
     }

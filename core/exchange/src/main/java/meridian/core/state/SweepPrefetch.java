@@ -14,10 +14,16 @@ final class SweepPrefetch {
     /** By side of a book: its sweep, unless that is another side's. */
     private final short[] sweepOfSide = new short[2 * (Instruments.MAX_ID + 1)];
 
-    // For each sweep: its next level, the rung after which it stops, and what it still wants.
-    private final Numbers sweeps;
+    // For each sweep: its side, the level that it has reached, the rung after which it stops, and what it wants from
+    // that level on.
+    private final Numbers sides;
+    private final int[] reached;
     private final long[] lastRungs;
     private final long[] wanted;
+    /** Is 1 or 0. One that has stopped goes on from its last level if another taker turns up. */
+    private final int[] isGoing;
+
+    private final Numbers sweeps;
 
     // For each queue: its next order, and what is still wanted there.
     private final Numbers queues;
@@ -27,8 +33,11 @@ final class SweepPrefetch {
         orders = state.orders;
         levels = state.levels;
         sweeps = new Numbers(takers);
-        lastRungs = new long[takers + 1];
-        wanted = new long[takers + 1];
+        sides = new Numbers(takers);
+        reached = new int[takers];
+        isGoing = new int[takers];
+        lastRungs = new long[takers];
+        wanted = new long[takers];
         queues = new Numbers(makers);
 
         wantedOfQueue = new long[makers + 1];
@@ -37,19 +46,26 @@ final class SweepPrefetch {
     /** @param limit 0 for none */
     void expect(BookSide resting, long limit, long quantity) {
 
-        int best = resting.bestLevel();
         int side = 2 * resting.instrument.id() + resting.sells();
         int sweep = sweepOfSide[side];
-        if (sweep >= sweeps.size || sweeps.values[sweep] != best) {
-            sweep = sweeps.size;
+        if (sweep >= sides.size || sides.values[sweep] != side) {
+            sweep = sides.size;
             sweepOfSide[side] = (short) sweep;
-            sweeps.add(best);
-            levels.wantLevel(best);
+            sides.add(side);
+            reached[sweep] = resting.bestLevel();
             lastRungs[sweep] = 0;
             wanted[sweep] = 0;
+            isGoing[sweep] = 0;
+            levels.wantLevel(reached[sweep]);
         }
+        sweeps.addIf(1 - isGoing[sweep], sweep);
+        isGoing[sweep] = 1;
         lastRungs[sweep] = Math.max(lastRungs[sweep], limit == 0 ? Long.MAX_VALUE : resting.rung(limit));
         wanted[sweep] += quantity;
+    }
+
+    void clear() {
+        sides.clear();
     }
 
     boolean isGoing() {
@@ -69,24 +85,28 @@ final class SweepPrefetch {
             orders.want(queues.values[queue]);
         }
         for (int sweep = 0; sweep < sweeps.size; sweep++) {
-            levels.wantLevel(sweeps.values[sweep]);
+            levels.wantLevel(reached[sweeps.values[sweep]]);
         }
     }
 
     private void enterLevels() {
         int count = sweeps.size;
         sweeps.clear();
-        for (int sweep = 0; sweep < count; sweep++) {
-            int level = sweeps.values[sweep];
+        for (int index = 0; index < count; index++) {
+            int sweep = sweeps.values[index];
+            int level = reached[sweep];
             int within = noneNegative(lastRungs[sweep] - levels.rung(level));
             int met = within & Levels.hasPrice(level);
             wantedOfQueue[queues.size] = wanted[sweep];
             queues.addIf(met, Level.peekFirst(levels, level));
-            long left = wanted[sweep] - met * Level.peekQuantity(levels, level);
+
+            long shown = met * Level.peekQuantity(levels, level);
             int next = levels.peekOnward(level);
-            lastRungs[sweeps.size] = lastRungs[sweep];
-            wanted[sweeps.size] = left;
-            sweeps.addIf(within & noneNegative((left - 1) | (next - 1)), next);
+            int goesOn = within & noneNegative((wanted[sweep] - shown) | (next - 1));
+            isGoing[sweep] = goesOn;
+            wanted[sweep] -= goesOn * shown;
+            reached[sweep] += goesOn * (next - level);
+            sweeps.addIf(goesOn, sweep);
         }
     }
 

@@ -158,6 +158,27 @@ public final class Buckets extends Blocks {
         return block;
     }
 
+    /** For reading ahead: wants a table's first so many buckets. */
+    public void wantFirst(long block, int buckets) {
+        for (int bucket = start(block);
+                bucket < Math.min(end(block), start(block) + buckets * Words.PER_LINE);
+                bucket += Words.PER_LINE) {
+            wantWord(bucket);
+        }
+    }
+
+    /** Then wants the rows that those buckets' entries of kind 1 lead to. */
+    public void wantRowsOfFirst(long block, int buckets, Table table) {
+        for (int bucket = start(block);
+                bucket < Math.min(end(block), start(block) + buckets * Words.PER_LINE);
+                bucket += Words.PER_LINE) {
+            for (int word = 1; word <= SLOTS; word++) {
+                long entry = peekLong(bucket + word);
+                table.wantIf(kind(entry), row(entry));
+            }
+        }
+    }
+
     /** Starts bringing all of a table's lines into the cache at once. */
     public void touchWhole(long block) {
         long sum = 0;

@@ -111,6 +111,7 @@ public final class Cover {
             }
         }
         if (due != 0 || lowest != lowestLimits.getLong(word)) {
+            state.prefetch.beforeValuing(word * Long.SIZE, due);
             for (; due != 0; due &= due - 1) {
                 lowest = sooner(lowest, examine(word * Long.SIZE + Long.numberOfTrailingZeros(due)));
             }

@@ -42,9 +42,13 @@ final class Deleveraging {
         long concession = closeout.concession();
         boolean goesOn = false;
         for (int name : names) {
+
             goesOn |= name == Liquidations.LARGEST_HOLDERS;
             if (counterparty.find(name)) {
                 take(closeout, side, concession);
+                if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
+                    return;
+                }
             }
         }
         int left = goesOn ? Liquidations.MOST_LARGEST_HOLDERS : 0;

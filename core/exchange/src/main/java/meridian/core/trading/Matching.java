@@ -29,7 +29,7 @@ final class Matching {
     /** Well over what those meetings take, so that one session's sweeps cannot fill the venue even if it has no rate limit. */
     private static final long LEAST_NANOS_PER_UNIT = 80_000;
 
-    /** A trader's sweep that gets this far may have outrun what was read ahead for its request. */
+    /** A sweep that gets this far may have outrun what was read ahead for its request. */
     private static final int MEETINGS_OF_A_LONG_SWEEP = 32;
 
     private final Venue venue;
@@ -133,10 +133,6 @@ final class Matching {
         long limit = incoming.order.price();
         long firstFeedNumber = instrument.lastFeedNumber() + 1;
         meetings = 0;
-        if (incoming.order.isImposed() && side.crosses(limit)) {
-            prefetch.beforeSweep(
-                    side.opposite(), limit, wanted.applyAsLong(side.opposite().bestPrice()), MEETINGS_PER_UNIT);
-        }
         while (incoming.order.open() > 0 && side.crosses(limit)) {
             if (meetings == MAX_MEETINGS
                     || meetings == mostMeetings(true)
@@ -151,7 +147,7 @@ final class Matching {
             }
             CancelReason whyVoid = voids.why(side.opposite(), resting.order);
             boolean isVoid = whyVoid != null;
-            boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || isVoid || incoming.order.isImposed();
+            boolean unforeseen = ++meetings >= MEETINGS_OF_A_LONG_SWEEP || isVoid;
             if (unforeseen && Prefetch.isDueAfter(meetings)) {
                 prefetch.beforeSweep(side.opposite(), limit, isVoid ? Long.MAX_VALUE : takes, 2 * meetings);
             }

@@ -1,6 +1,7 @@
 package meridian.core.trading;
 
 import meridian.core.state.Account;
+import meridian.core.state.Accounts;
 import meridian.core.state.Drift;
 import meridian.core.state.State;
 import meridian.core.store.SummedSlabs;
@@ -13,7 +14,6 @@ final class Renewals {
     private static final int MOVES = 0;
     private static final int REVISION = 1;
     private static final int RELIEF = 2;
-    private static final int WORDS = 3;
 
     private final Drift drift;
     private final SummedSlabs notes;
@@ -21,7 +21,7 @@ final class Renewals {
     Renewals(State state) {
 
         drift = state.drift;
-        notes = new SummedSlabs(state.store);
+        notes = state.accounts.renewals;
     }
 
     void note(Account account, long relief) {
@@ -48,6 +48,6 @@ final class Renewals {
     }
 
     private int start(Account account) {
-        return WORDS * account.id();
+        return Accounts.RENEWAL_WORDS * account.id();
     }
 }
