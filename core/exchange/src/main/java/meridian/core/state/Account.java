@@ -26,6 +26,7 @@ public final class Account extends Cursor {
     private static final Column FEE_TIER = LAYOUT.inWord(3).unsigned("feeTier", 4);
     private static final Column OPEN_ORDERS = LAYOUT.inWord(3).derived("openOrders", Layout.ID_BITS);
     private static final Column HAS_RINGS = LAYOUT.inWord(3).derived("hasRings", Layout.FLAG_BITS);
+    private static final Column CHANGED = LAYOUT.inWord(3).derived("changed", Layout.FLAG_BITS);
     private static final Column POSITIONS = LAYOUT.inWord(4).derived("positions", Layout.SHORT_ID_BITS);
     private static final Column LAP = LAYOUT.inWord(5).derived("lap", 38);
     private static final Column SENSITIVITY = LAYOUT.inWord(6).derived("sensitivity", 36);
@@ -122,6 +123,15 @@ public final class Account extends Cursor {
 
     void setHasRings(boolean hasRings) {
         set(HAS_RINGS, hasRings);
+    }
+
+    /** If so, it is in {@link State#changed}, which would be a cache miss away. */
+    boolean isNotedAsChanged() {
+        return is(CHANGED);
+    }
+
+    public void setNotedAsChanged(boolean noted) {
+        set(CHANGED, noted);
     }
 
     /** Whether it has no position anywhere. */

@@ -25,13 +25,21 @@ public final class Balance extends AccountCursor {
         return this;
     }
 
+    boolean isAt(int row, int account, int asset) {
+        return table.peekKey(row, WIDTH) == AccountTable.key(account, asset);
+    }
+
+    void pickUp(int row, int account, int asset) {
+        moveTo(row, account, asset, WIDTH);
+    }
+
     void findMargin(int account) {
         moveTo(balances.marginRow(account), account, Assets.MARGIN_ASSET, WIDTH);
     }
 
     /** Finds what an order on this side of a spot book holds some of. */
     Balance findHeld(Account account, BookSide spot) {
-        moveTo(balances.findByKey(account.holdingsBlock(), spot.holdingKey), account.id(), spot.heldAsset(), WIDTH);
+        moveTo(balances.holdingOf(account, spot), account.id(), spot.heldAsset(), WIDTH);
         return this;
     }
 

@@ -45,7 +45,7 @@ public final class Balances extends AccountTable {
     /** Returns the new balance. */
     public long credit(Account account, int asset, long amount) {
         if (asset == Assets.MARGIN_ASSET) {
-            noteChange(account.id(), 0);
+            noteChange(account, 0);
         }
         asked.find(account.id(), asset);
         return creditAsked(account, asset, amount);
@@ -74,9 +74,19 @@ public final class Balances extends AccountTable {
     }
 
     /** For any account whose equity or margin may be about to change. */
-    void noteChange(int account, int perpetual) {
-        changed.add(account);
-        touchedAccounts.add(account, perpetual);
+    void noteChange(Account account, int perpetual) {
+        if (!account.isNotedAsChanged()) {
+            account.setNotedAsChanged(true);
+            changed.add(account.id());
+        }
+        touchedAccounts.add(account.id(), perpetual);
+    }
+
+    /** The row of the position that an order on this side counts in, or for spot of the balance that it holds some of, or else {@link #NONE}. */
+    int holdingOf(Account account, BookSide side) {
+        return side.holdingKey == HoldingIndex.NO_KEY
+                ? marginRow(account.id())
+                : findByKey(account.holdingsBlock(), side.holdingKey);
     }
 
     /** For reading ahead: the step before {@link #wantMargin}. */

@@ -33,7 +33,9 @@ public final class BookSide {
                 (instrument.isPerpetual() || side == Side.Buy ? instrument.quoteAsset() : instrument.baseAsset());
         this.holdingKey = instrument.isPerpetual()
                 ? HoldingIndex.key(HoldingIndex.POSITION, instrument.id())
-                : HoldingIndex.key(HoldingIndex.BALANCE, heldAsset);
+                : heldAsset == Assets.MARGIN_ASSET
+                        ? HoldingIndex.NO_KEY
+                        : HoldingIndex.key(HoldingIndex.BALANCE, heldAsset);
     }
 
     void face(BookSide other) {

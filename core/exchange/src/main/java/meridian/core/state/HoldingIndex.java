@@ -13,6 +13,9 @@ final class HoldingIndex {
     static final int BALANCE = 0;
     static final int POSITION = 1;
 
+    /** For a balance in the margin asset, to which there is a shorter way. */
+    static final long NO_KEY = 0;
+
     final Buckets buckets;
 
     HoldingIndex(Store store, Accounts accounts) {

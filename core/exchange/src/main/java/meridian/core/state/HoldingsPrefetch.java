@@ -5,56 +5,84 @@ import meridian.core.store.Numbers;
 
 /** The part of a {@link Prefetch} that fetches balances and positions. The side and the kind of book take no branch. */
 final class HoldingsPrefetch {
-    private final State state;
+    private final Accounts accounts;
+    private final Balances balances;
+    private final Positions positions;
+    private final Buckets index;
+    private final long[] keysBySide;
 
     // For each holding that is found through an index: its key, and its account, which later gives way to its bucket.
     private final long[] keys;
     private final Numbers places;
-
-    private final Numbers margined;
+    private final Numbers owners;
 
     HoldingsPrefetch(State state, int capacity) {
-        this.state = state;
+        accounts = state.accounts;
+        balances = state.balances;
+        positions = state.positions;
+        index = state.holdings.buckets;
+        keysBySide = state.instruments.holdingKeys;
         keys = new long[2 * capacity + 1];
         places = new Numbers(2 * capacity);
-        margined = new Numbers(capacity);
+        owners = new Numbers(capacity);
     }
 
-    /** @param trades 1 or 0 */
-    void expect(int account, BookSide side, int trades) {
-        int perpetual = side.instrument.perpetualBit();
-        keys[places.size] = side.holdingKey;
-        places.add(account);
-        keys[places.size] = side.opposite().holdingKey;
-        places.addIf(trades & ~perpetual, account);
-        margined.addIf(perpetual, account);
+    /** Names a side of any book at all. */
+    static int side(int book, int sells) {
+        return 2 * (book & Instruments.MAX_ID) + sells;
+    }
+
+    void expectMargin(int account) {
+        balances.wantMarginRow(account);
+        owners.add(account);
+    }
+
+    /** What a new order on this side needs. */
+    void expectHeld(int account, int side) {
+        expect(account, keysBySide[side], 1);
+    }
+
+    /** What a resting one has named. */
+    void wantHeld(int side, int row) {
+        want(keysBySide[side], row);
+    }
+
+    /** What a spot order on this side is exchanged for. */
+    void expectReceived(int account, int side) {
+        long key = keysBySide[side ^ 1];
+        expect(account, key, 1 - Buckets.kind(key));
     }
 
     void findBuckets() {
         int[] values = places.values;
         for (int place = 0; place < places.size; place++) {
-            values[place] = Buckets.home(Account.peekHoldingsBlock(state.accounts, values[place]), keys[place]);
-            state.holdings.buckets.wantWord(values[place]);
+            values[place] = Buckets.home(Account.peekHoldingsBlock(accounts, values[place]), keys[place]);
+            index.wantWord(values[place]);
         }
-        for (int place = 0; place < margined.size; place++) {
-            state.balances.marginRows.wantWord(margined.values[place] >>> 1);
+        for (int place = 0; place < owners.size; place++) {
+            balances.wantMargin(owners.values[place]);
         }
+        owners.clear();
     }
 
     void findRows() {
-        for (int place = 0; place < margined.size; place++) {
-            state.balances.want(state.balances.marginRows.getInt(margined.values[place]));
-        }
         int absent = 0;
         for (int place = 0; place < places.size; place++) {
-            int row = state.holdings.buckets.peek(places.values[place], keys[place]);
-            int isPosition = Buckets.kind(keys[place]);
-            state.positions.wantIf(isPosition, row);
-            state.balances.wantIf(1 - isPosition, row);
-            absent += isPosition & ((row - 1) >> (Integer.SIZE - 1));
+            int row = index.peek(places.values[place], keys[place]);
+            want(keys[place], row);
+            absent += Buckets.kind(keys[place]) & ((row - 1) >> (Integer.SIZE - 1));
         }
-        state.positions.wantFree(absent, 1);
+        positions.wantFree(absent, 1);
         places.clear();
-        margined.clear();
+    }
+
+    private void expect(int account, long key, int isWanted) {
+        keys[places.size] = key;
+        places.addIf(isWanted & (int) Arithmetic.maskUnlessZero(key), account);
+    }
+
+    private void want(long key, int row) {
+        positions.wantIf(Buckets.kind(key), row);
+        balances.wantIf(1 - Buckets.kind(key), row);
     }
 }

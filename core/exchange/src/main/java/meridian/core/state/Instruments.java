@@ -85,6 +85,9 @@ public final class Instruments extends DenseTable {
     private final BitSet[] byStatus =
             Stream.generate(BitSet::new).limit(InstrumentStatus.values().length).toArray(BitSet[]::new);
     private final BookSide[] sides = new BookSide[2 * byId.length];
+    /** For reading ahead: a copy of each side's. */
+    final long[] holdingKeys = new long[sides.length];
+
     private Consumer<Instrument> statusFollower;
 
     int leastBandTicks;
@@ -229,6 +232,8 @@ public final class Instruments extends DenseTable {
         fileByStatus(byId[id]);
         sides[2 * id] = byId[id].side(Side.Buy);
         sides[2 * id + 1] = byId[id].side(Side.Sell);
+        holdingKeys[2 * id] = sides[2 * id].holdingKey;
+        holdingKeys[2 * id + 1] = sides[2 * id + 1].holdingKey;
     }
 
     public boolean isFrozen(int id) {

@@ -23,6 +23,7 @@ final class Levels extends KeyedTable {
     /** A level is named by its page's row and, in so many bits, its pair of words there. */
     static final int PAIR_BITS = 4;
 
+    static final int PAGE_BITS = 25;
     static final int PAIR_ONES = (1 << PAIR_BITS) - 1;
 
     private static final int FIRST_PAIR = 2;
@@ -32,8 +33,8 @@ final class Levels extends KeyedTable {
 
     private static final Layout LAYOUT = Layout.chained("levels", WIDTH);
     static final Column OCCUPIED = LAYOUT.derived("occupied", PRICES);
-    private static final Column PREVIOUS = LAYOUT.derived("previous", 25);
-    private static final Column NEXT = LAYOUT.derived("next", 25);
+    private static final Column PREVIOUS = LAYOUT.derived("previous", PAGE_BITS);
+    private static final Column NEXT = LAYOUT.derived("next", PAGE_BITS);
 
     /** It bounds both the memory of empty pages and the time taken to pass over them. */
     private static final int MOST_EMPTIED = 256;

@@ -36,13 +36,19 @@ public final class Order extends Cursor {
     static final int WIDTH = 16;
     private static final int LINE = 8;
 
-    /** Of a session's requests or a book's messages: enough for a million a second over five centuries. */
+    /** Of a session's requests: enough for a million a second over five centuries. */
     private static final int COUNT_BITS = 54;
+
+    /** Of a book's messages: enough for a million a second over 70 years. */
+    private static final int FEED_NUMBER_BITS = 51;
 
     private static final int LOW_LEVEL_BITS = 24;
 
-    /** Enough for eight times the highest capacity. */
-    private static final int ORDER_ROW_BITS = 26;
+    /** Enough for twice the highest capacity. */
+    private static final int ORDER_ROW_BITS = 24;
+
+    private static final int HOLDING_BITS = 23;
+    private static final int LOW_HOLDING_BITS = 15;
 
     static final Layout LAYOUT = new Layout("order", WIDTH);
     static final Column ORDER_REF = LAYOUT.inWord(2).unsigned("orderRef", COUNT_BITS);
@@ -53,7 +59,7 @@ public final class Order extends Cursor {
     static final Column FILLED = LAYOUT.inWord(10).unsigned("filledQuantity", Layout.AMOUNT_BITS);
     private static final Column RESERVED_MARK = LAYOUT.inWord(5).unsigned("reservedMark", Layout.AMOUNT_BITS);
     private static final Column FILLED_VALUE = LAYOUT.inWord(11).number("filledValue");
-    private static final Column JOINED = LAYOUT.inWord(6).unsigned("joinedAtFeedNumber", COUNT_BITS);
+    private static final Column JOINED = LAYOUT.inWord(6).unsigned("joinedAtFeedNumber", FEED_NUMBER_BITS);
     static final Column SESSION = LAYOUT.inWord(3).unsigned("sessionId", Layout.ID_BITS);
     static final Column ACCOUNT = LAYOUT.inWord(4).unsigned("accountId", Layout.ID_BITS);
     static final Column INSTRUMENT = LAYOUT.inWord(2).unsigned("instrumentId", Layout.SHORT_ID_BITS);
@@ -62,14 +68,17 @@ public final class Order extends Cursor {
     private static final Column TIME_IN_FORCE = LAYOUT.inWord(3).unsigned("timeInForce", Layout.ENUM_BITS);
     private static final Column SELF_TRADE_RULE = LAYOUT.inWord(4).unsigned("selfTradeRule", Layout.ENUM_BITS);
     private static final Column LOW_LEVEL = LAYOUT.inWord(5).derived("lowLevel", LOW_LEVEL_BITS);
-    private static final Column HIGH_LEVEL = LAYOUT.inWord(6).derived("highLevel", Layout.ROW_BITS - LOW_LEVEL_BITS);
+    private static final Column HIGH_LEVEL =
+            LAYOUT.inWord(6).derived("highLevel", Levels.PAGE_BITS + Levels.PAIR_BITS - LOW_LEVEL_BITS);
+    private static final Column HIGH_HOLDING = LAYOUT.inWord(6).derived("highHolding", HOLDING_BITS - LOW_HOLDING_BITS);
     static final Links QUEUE = Links.inWord(7, "queue", ORDER_ROW_BITS);
     /** It is 0 until version 4 is final, so a rollback need not visit every order to see that. */
-    public static final Column FEE_RISE = LAYOUT.inWord(7).signed("feeRiseBps", Instruments.FEE_RISE_BITS);
+    public static final Column FEE_RISE = LAYOUT.inWord(15).signed("feeRiseBps", Instruments.FEE_RISE_BITS);
 
     /** Until it is set, the second line holds only zeros. */
     static final Column USES_SECOND_LINE = LAYOUT.inWord(7).derived("usesSecondLine", Layout.FLAG_BITS);
 
+    private static final Column LOW_HOLDING = LAYOUT.inWord(7).derived("lowHolding", LOW_HOLDING_BITS);
     /** A bit for each {@link OrderAttribute} that it has. */
     static final Column ATTRIBUTES = LAYOUT.inWord(15).derived("attributes", OrderAttributes.MOST);
 
@@ -110,6 +119,7 @@ public final class Order extends Cursor {
     private int selfTradeRule;
     private int feeRise;
     private int level;
+    private int holding;
     private int attributes;
     private int tag;
 
@@ -135,14 +145,14 @@ public final class Order extends Cursor {
         selfTradeRule = getInt(SELF_TRADE_RULE);
         reservedMark = get(RESERVED_MARK);
         joined = get(JOINED);
-        feeRise = getInt(FEE_RISE);
+        holding = (getInt(HIGH_HOLDING) << LOW_HOLDING_BITS) | getInt(LOW_HOLDING);
         level = (getInt(HIGH_LEVEL) << LOW_LEVEL_BITS) | getInt(LOW_LEVEL);
         if (is(USES_SECOND_LINE)) {
             readSecondLine();
         } else {
             check(LINE);
             display = filled = filledValue = 0;
-            attributes = tag = 0;
+            feeRise = attributes = tag = 0;
         }
         return this;
     }
@@ -155,6 +165,7 @@ public final class Order extends Cursor {
         filledValue = get(FILLED_VALUE);
         attributes = getInt(ATTRIBUTES);
         tag = getInt(TAG);
+        feeRise = getInt(FEE_RISE);
     }
 
     /** For an order that may be changed or removed. */
@@ -164,15 +175,15 @@ public final class Order extends Cursor {
     }
 
     /** An order with nothing open yet. The venue's own orders, such as liquidations, stay like this: they have no session. */
-    void create(long orderId, int account, int instrument, Side side, long price) {
+    void create(long orderId, int account, int instrument, int sells, long price) {
         this.id = orderId;
         this.account = account;
         this.instrument = instrument;
-        this.sells = Sides.sells(side);
+        this.sells = sells;
         this.price = price;
         hasRow = false;
         savedWeight = orderRef = open = shown = display = filled = filledValue = reservedMark = joined = 0;
-        session = reduceOnly = timeInForce = selfTradeRule = feeRise = level = attributes = tag = 0;
+        session = reduceOnly = timeInForce = selfTradeRule = feeRise = level = holding = attributes = tag = 0;
     }
 
     /** Follows {@link #create}, once. */
@@ -239,7 +250,9 @@ public final class Order extends Cursor {
 
     /** Must follow the changes to an order that stays on the book. */
     public void save() {
-        long excess = (price | open | reservedMark) >>> Layout.AMOUNT_BITS | (orderRef | joined) >>> COUNT_BITS;
+        long excess = (price | open | reservedMark) >>> Layout.AMOUNT_BITS
+                | orderRef >>> COUNT_BITS
+                | joined >>> FEED_NUMBER_BITS;
         invariant(excess == 0, "a value fits its column");
         setWord(ORDER_REF.word(), ORDER_REF.place(orderRef) | INSTRUMENT.place(instrument));
         setWord(
@@ -252,8 +265,12 @@ public final class Order extends Cursor {
                         | REDUCE_ONLY.place(reduceOnly)
                         | SELF_TRADE_RULE.place(selfTradeRule));
         setWord(RESERVED_MARK.word(), RESERVED_MARK.place(reservedMark) | LOW_LEVEL.place(level & LOW_LEVEL.ones()));
-        setWord(JOINED.word(), JOINED.place(joined) | HIGH_LEVEL.place(level >>> LOW_LEVEL_BITS));
-        if ((display | filled | tag) != 0) {
+        setWord(
+                JOINED.word(),
+                JOINED.place(joined)
+                        | HIGH_LEVEL.place(level >>> LOW_LEVEL_BITS)
+                        | HIGH_HOLDING.place(holding >>> LOW_HOLDING_BITS));
+        if ((display | filled | tag | feeRise | get(USES_SECOND_LINE)) != 0) {
             saveSecondLine();
         }
         long weight = weight();
@@ -267,18 +284,15 @@ public final class Order extends Cursor {
         setWord(DISPLAY.word(), DISPLAY.pack(display));
         setWord(FILLED.word(), FILLED.pack(filled));
         setWord(FILLED_VALUE.word(), filledValue);
-        set(TAG, tag);
+        setWord(TAG.word(), ATTRIBUTES.place(get(ATTRIBUTES)) | TAG.pack(tag) | FEE_RISE.pack(feeRise));
     }
 
     /** Column by column, since a loop takes several times as long. A snapshot would notice one left out. */
     private long weight() {
-        return orderRef * ORDER_REF.weight()
+        long usual = orderRef * ORDER_REF.weight()
                 + price * PRICE.weight()
                 + open * OPEN.weight()
                 + shown * SHOWN.weight()
-                + display * DISPLAY.weight()
-                + filled * FILLED.weight()
-                + filledValue * FILLED_VALUE.weight()
                 + reservedMark * RESERVED_MARK.weight()
                 + joined * JOINED.weight()
                 + session * SESSION.weight()
@@ -287,8 +301,14 @@ public final class Order extends Cursor {
                 + sells * SELLS.weight()
                 + reduceOnly * REDUCE_ONLY.weight()
                 + timeInForce * TIME_IN_FORCE.weight()
-                + selfTradeRule * SELF_TRADE_RULE.weight()
-                + feeRise * FEE_RISE.weight();
+                + selfTradeRule * SELF_TRADE_RULE.weight();
+        return is(USES_SECOND_LINE)
+                ? usual
+                        + display * DISPLAY.weight()
+                        + filled * FILLED.weight()
+                        + filledValue * FILLED_VALUE.weight()
+                        + feeRise * FEE_RISE.weight()
+                : usual;
     }
 
     void remove() {
@@ -448,6 +468,20 @@ public final class Order extends Cursor {
         return (int) ((table.peek(row, HIGH_LEVEL) << LOW_LEVEL_BITS) | table.peek(row, LOW_LEVEL));
     }
 
+    /** A guess at the row of its position, or of the balance that it holds some of. It is right for a resting order, unless the row is a high one. */
+    int holding() {
+        return holding;
+    }
+
+    void setHolding(int row) {
+        holding = row & (1 << HOLDING_BITS) - 1;
+    }
+
+    /** For reading ahead. */
+    static int peekHolding(Orders table, int row) {
+        return (int) ((table.peek(row, HIGH_HOLDING) << LOW_HOLDING_BITS) | table.peek(row, LOW_HOLDING));
+    }
+
     /** The row of the order in front of it at its price, or {@code NONE}. */
     int ahead() {
         return getInt(QUEUE.previous());
@@ -463,7 +497,7 @@ public final class Order extends Cursor {
         setWord(
                 QUEUE.next().word(),
                 QUEUE.previous().place(ahead)
-                        | FEE_RISE.place(feeRise & FEE_RISE.ones())
+                        | LOW_HOLDING.place(holding & LOW_HOLDING.ones())
                         | USES_SECOND_LINE.place(get(USES_SECOND_LINE)));
         save();
     }

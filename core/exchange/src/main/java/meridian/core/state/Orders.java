@@ -91,7 +91,13 @@ public final class Orders extends PooledTable {
             restored = new Ticket(state);
         }
         set(row, Order.ATTRIBUTES, attributes.of(key(row)));
-        set(row, Order.USES_SECOND_LINE, is(row, Order.DISPLAY) || is(row, Order.FILLED) || is(row, Order.ATTRIBUTES));
+        set(
+                row,
+                Order.USES_SECOND_LINE,
+                is(row, Order.DISPLAY)
+                        || is(row, Order.FILLED)
+                        || is(row, Order.FEE_RISE)
+                        || is(row, Order.ATTRIBUTES));
         restored.restore(row);
         attributes.onPlaced(restored.order);
         if (!restored.order.isWaiting()) {

@@ -26,8 +26,12 @@ public final class Position extends AccountCursor {
         return this;
     }
 
-    void find(Account account, BookSide side) {
-        moveTo(table.findByKey(account.holdingsBlock(), side.holdingKey), account.id(), side.instrument.id(), WIDTH);
+    boolean isAt(int row, int account, int instrument) {
+        return table.peekKey(row, WIDTH) == AccountTable.key(account, instrument);
+    }
+
+    void pickUp(int row, int account, int instrument) {
+        moveTo(row, account, instrument, WIDTH);
     }
 
     /** Follows {@link #find} with the same IDs. */

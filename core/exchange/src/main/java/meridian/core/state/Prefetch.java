@@ -125,6 +125,7 @@ public final class Prefetch {
             listNamed();
             valued.findPositions();
             step();
+            touchBooksOfNamed();
             listReplaced();
             listLiquidated();
             owners.clear();
@@ -172,7 +173,8 @@ public final class Prefetch {
 
     void beforeCancelling(Numbers rows) {
         for (int index = 0; index < rows.size; index++) {
-            met.add(rows.values[index]);
+            named.add(rows.values[index]);
+            listOwner(rows.values[index]);
         }
         fetchAroundOrders();
     }
@@ -197,9 +199,15 @@ public final class Prefetch {
             int place = placing.values[index];
             BookSide side = instruments.peekSide(books.values[index], sells[place]);
             if (side != null) {
-                holdings.expect(
-                        owners.account(place), side, listArrival(side, prices[place], quantities[place], resting));
+                int number = HoldingsPrefetch.side(books.values[index], sells[place]);
+                holdings.expectHeld(owners.account(place), number);
+                if (listArrival(side, prices[place], quantities[place], resting)) {
+                    holdings.expectReceived(owners.account(place), number);
+                }
             }
+        }
+        for (int place = 0; place < owners.size(); place++) {
+            holdings.expectMargin(owners.account(place));
         }
     }
 
@@ -232,6 +240,14 @@ public final class Prefetch {
         }
     }
 
+    private void touchBooksOfNamed() {
+        picked.clear();
+        for (int index = 0; index < named.size; index++) {
+            picked.add((int) orders.peek(named.values[index], Order.INSTRUMENT));
+        }
+        instruments.touchWhole(picked);
+    }
+
     private void listReplaced() {
         picked.clear();
         for (int index = 0; index < changing.size; index++) {
@@ -246,25 +262,28 @@ public final class Prefetch {
         }
     }
 
-    /** Returns 1 if it will trade, and 0 if it will rest. */
-    private int listArrival(BookSide side, long price, long quantity, LevelsPrefetch levels) {
+    /** Returns whether it will trade. */
+    private boolean listArrival(BookSide side, long price, long quantity, LevelsPrefetch levels) {
         if (side.crosses(price) || price == 0 && side.opposite().bestPrice() != 0) {
             sweeps.expect(side.opposite(), price, quantity);
-            return 1;
+            return true;
         }
         levels.expect(side.rung(price));
-        return 0;
+        return false;
     }
 
     private void fetchAroundOrders() {
         finishSweeps();
         picked.clear();
         for (int index = 0; index < named.size; index++) {
-            listAround(named.values[index], 0);
+            int order = named.values[index];
+            listAround(order);
+            levels.wantLevel(Order.peekLevel(orders, order));
+            orders.want((int) orders.peek(order, Order.QUEUE.previous()));
         }
         for (int index = 0; index < met.size; index++) {
-            listAround(met.values[index], 1);
-            listOwner(met.values[index]);
+            listAround(met.values[index]);
+            holdings.expectReceived(listOwner(met.values[index]), sideNumber(met.values[index]));
         }
         step();
         int joinedRings = rings.size();
@@ -288,26 +307,24 @@ public final class Prefetch {
         moving.clear();
     }
 
-    /** @param trades 1 or 0 */
-    private void listAround(int order, int trades) {
-        BookSide side = sideOf(order);
-        if (side != null) {
-            holdings.expect((int) orders.peek(order, Order.ACCOUNT), side, trades);
-        }
-        levels.wantLevel(Order.peekLevel(orders, order));
-        orders.want((int) orders.peek(order, Order.QUEUE.previous()));
+    private void listAround(int order) {
+        holdings.wantHeld(sideNumber(order), Order.peekHolding(orders, order));
         orders.want((int) orders.peek(order, Order.QUEUE.next()));
         int usesSecondLine = (int) orders.peek(order, Order.USES_SECOND_LINE);
         orders.wantSecondLineIf(usesSecondLine, order);
         picked.addIf(usesSecondLine, order);
     }
 
-    private void listOwner(int order) {
+    /** Returns the account. */
+    private int listOwner(int order) {
         int session = (int) orders.peek(order, Order.SESSION);
         int account = (int) orders.peek(order, Order.ACCOUNT);
         sessions.want(session);
         accounts.want(account);
+        holdings.expectMargin(account);
+
         owners.expectKey(account, OrderIndex.orderKey(session, orders.peek(order, Order.ORDER_REF)));
+        return account;
     }
 
     private void listLeftRings() {
@@ -326,6 +343,10 @@ public final class Prefetch {
     private void wantWhole(int order) {
         orders.want(order);
         orders.wantSecondLineIf(1, order);
+    }
+
+    private int sideNumber(int order) {
+        return HoldingsPrefetch.side((int) orders.peek(order, Order.INSTRUMENT), (int) orders.peek(order, Order.SELLS));
     }
 
     private BookSide sideOf(int order) {

@@ -98,7 +98,7 @@ final class SweepPrefetch {
             int within = noneNegative(lastRungs[sweep] - levels.rung(level));
             int met = within & Levels.hasPrice(level);
             wantedOfQueue[queues.size] = wanted[sweep];
-            queues.addIf(met, Level.peekFirst(levels, level));
+            queues.addIf(met & noneNegative(wanted[sweep] - 1), Level.peekFirst(levels, level));
 
             long shown = met * Level.peekQuantity(levels, level);
             int next = levels.peekOnward(level);

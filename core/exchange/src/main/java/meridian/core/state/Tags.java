@@ -163,12 +163,7 @@ public final class Tags extends PooledTable {
 
     /** Gives a cursor that has no row the order of a tag that is no longer open, as it was just before any cancel. */
     public void recall(int row, Order order) {
-        order.create(
-                orderId(row),
-                getInt(row, ACCOUNT),
-                getInt(row, INSTRUMENT),
-                Sides.of(getInt(row, SELLS)),
-                get(row, PRICE));
+        order.create(orderId(row), getInt(row, ACCOUNT), getInt(row, INSTRUMENT), getInt(row, SELLS), get(row, PRICE));
         order.setOrigin(
                 session(row),
                 orderRef(row),

@@ -61,21 +61,33 @@ public final class Ticket {
         if (!state.openOrders.find(account, session.id(), orderRef, order)) {
             return false;
         }
-        prepare(sideOfOrder());
+        prepareForOrder(sideOfOrder());
         return true;
     }
 
     /** With the account in hand, finds an order's holding, which reads as 0 if there is none yet. */
     public void prepare(BookSide side) {
+        prepare(side, state.balances.holdingOf(account, side));
+    }
+
+    private void prepareForOrder(BookSide side) {
+        int row = order.holding();
+        boolean isRight = side.instrument.isPerpetual()
+                ? position.isAt(row, account.id(), side.instrument.id())
+                : held.isAt(row, account.id(), side.heldAsset());
+        prepare(side, isRight ? row : state.balances.holdingOf(account, side));
+    }
+
+    private void prepare(BookSide side, int holding) {
         this.side = side;
         this.instrument = side.instrument;
         if (instrument.isPerpetual()) {
-            position.find(account, side);
+            position.pickUp(holding, account.id(), instrument.id());
             held.findMargin(account.id());
         } else {
-            held.findHeld(account, side);
+            held.pickUp(holding, account.id(), side.heldAsset());
         }
-        state.balances.noteChange(account.id(), instrument.id() * instrument.perpetualBit());
+        state.balances.noteChange(account, instrument.id() * instrument.perpetualBit());
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
@@ -85,13 +97,13 @@ public final class Ticket {
 
     /** The same with an ID that is not just the record's number. */
     public void create(long orderId, long price) {
+        order.create(orderId, account.id(), instrument.id(), side.sells(), price);
         addHolding();
-        order.create(orderId, account.id(), instrument.id(), side.side(), price);
     }
 
     /** The same for an order that needs no holding yet. */
     public void createWaiting(long price) {
-        order.create(state.venue.sequence(), account.id(), instrument.id(), side.side(), price);
+        order.create(state.venue.sequence(), account.id(), instrument.id(), side.sells(), price);
     }
 
     /** Makes an incoming order of a waiting one. */
@@ -159,11 +171,12 @@ public final class Ticket {
         if (instrument.isPerpetual()) {
             position.addIfAbsent(account, side);
         }
+        order.setHolding(instrument.isPerpetual() ? position.row() : held.row());
     }
 
     private void pickUpOwner(BookSide side) {
         session.moveTo(order.session());
         account.moveTo(order.account());
-        prepare(side);
+        prepareForOrder(side);
     }
 }

@@ -127,7 +127,7 @@ public final class Cover {
     private long examine(int id) {
         state.visits++;
         state.changed.remove(id);
-        account.moveTo(id);
+        account.moveTo(id).setNotedAsChanged(false);
         long limit = NEVER;
         long deficit = 0;
         if (account.isFlat()) {

@@ -11,7 +11,6 @@ import meridian.core.DamagedStateException;
 import meridian.core.store.Blocks;
 import meridian.core.store.Buckets;
 import meridian.protocol.sbe.SelfTradeRule;
-import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 
@@ -105,7 +104,7 @@ class OrderIndexTest {
     }
 
     private void add(long id) {
-        order.create(id, account.id(), book(id), Side.Buy, 100);
+        order.create(id, account.id(), book(id), 0, 100);
         order.setOrigin(session(id), id / SESSIONS, TimeInForce.GoodTillCancel, SelfTradeRule.CancelResting);
         order.takeRow();
         order.save();
