@@ -125,6 +125,11 @@ public final class BookSide {
         return origin() - signed((price + (1 - sells) * (instrument.grid - 1)) / instrument.grid);
     }
 
+    /** For reading ahead: on the ladder that the best price is on. */
+    long rungBesideBest(long price) {
+        return hasLeftTheGrid() && rung(bestPrice) >= OFF_GRID ? rungOffGrid(price) : rungOnGrid(price);
+    }
+
     long rungOffGrid(long price) {
         return OFF_GRID + origin() - signed(price);
     }

@@ -160,7 +160,7 @@ public final class Instrument extends Cursor {
 
     /** Starts bringing what an order needs into the cache, by a field from each of its lines, and returns nothing of use. */
     long touchWhole() {
-        return touch() + referencePrice + tickSize + liveUntilNanos + open + bids.bestPrice() + asks.bestPrice();
+        return id() + referencePrice + tickSize + open;
     }
 
     public boolean isPerpetual() {

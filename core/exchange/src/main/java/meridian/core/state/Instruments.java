@@ -142,8 +142,13 @@ public final class Instruments extends DenseTable {
     void touchWhole(Numbers ids) {
         long sum = 0;
         for (int index = 0; index < ids.size; index++) {
-            Instrument instrument = byId[ids.values[index] & MAX_ID];
-            sum += instrument == null ? 0 : instrument.touchWhole();
+            int id = ids.values[index] & MAX_ID;
+            if (byId[id] != null) {
+                sum += byId[id].touchWhole()
+                        + sides[2 * id].bestPrice()
+                        + sides[2 * id + 1].bestPrice()
+                        + peekKey(id, WIDTH);
+            }
         }
         touched = sum;
     }

@@ -26,6 +26,7 @@ final class Levels extends KeyedTable {
     static final int PAGE_BITS = 25;
     static final int PAIR_ONES = (1 << PAIR_BITS) - 1;
 
+    private static final int WORDS_PER_LINE = 8;
     private static final int FIRST_PAIR = 2;
     private static final int WORDS_BEFORE_LEVELS = FIRST_PAIR * Level.WORDS;
     private static final int PRICES = (1 << PAIR_BITS) - FIRST_PAIR;
@@ -104,6 +105,12 @@ final class Levels extends KeyedTable {
     void wantLevel(int level) {
         wantWord(page(level) * WIDTH);
         wantWord(level * Level.WORDS);
+    }
+
+    void wantPageOf(int level) {
+        for (int word = 0; word < WIDTH; word += WORDS_PER_LINE) {
+            wantWord(page(level) * WIDTH + word);
+        }
     }
 
     int peekNext(int page) {

@@ -8,7 +8,7 @@ final class LevelsPrefetch {
     private final Ladder ladder;
     private final Orders orders;
 
-    // For each order, and from the third step on for each whose page is not at the head of its chain.
+    // For each order, and from the third step on for each whose page has not been found.
     private final long[] rungs;
     private final int[] found;
 
@@ -33,8 +33,14 @@ final class LevelsPrefetch {
     void step() {
         switch (count == 0 ? 0 : ++steps) {
             case 1 -> findPages();
-            case 2 -> findLastOrders();
-            case 3 -> findMasks();
+            case 2 -> {
+                findLastOrders();
+                findNextInChains();
+            }
+            case 3 -> {
+                findLastOrders();
+                findMasks();
+            }
             case 4 -> findHeadsOfNearPages();
             case 5 -> findNearPages();
             case 6 -> findTheirNeighbours();
@@ -65,16 +71,20 @@ final class LevelsPrefetch {
             missed += misses;
         }
         count = missed;
-        levels.wantFree(missed, Levels.WIDTH);
+    }
+
+    private void findNextInChains() {
         for (int index = 0; index < count; index++) {
-            levels.wantLevel(Levels.level(levels.chains().peekNext(Levels.page(found[index])), rungs[index]));
-            found[index] = ladder.chains().wantHead(Ladder.hashOfMask(Levels.pageKey(rungs[index])));
+            found[index] = Levels.level(levels.chains().peekNext(Levels.page(found[index])), rungs[index]);
+            levels.wantLevel(found[index]);
+            ladder.chains().wantHead(Ladder.hashOfMask(Levels.pageKey(rungs[index])));
         }
     }
 
     private void findMasks() {
+        levels.wantFree(count, Levels.WIDTH);
         for (int index = 0; index < count; index++) {
-            ladder.want(ladder.chains().peekFirst(found[index]));
+            ladder.want(ladder.chains().first(Ladder.hashOfMask(Levels.pageKey(rungs[index]))));
         }
     }
 

@@ -22,7 +22,7 @@ public final class Prefetch {
     /** The most resting orders that are fetched, for each request on average. */
     private static final int ORDERS = 3;
 
-    private static final int MOST_ORDERS = ORDERS * REQUESTS;
+    private static final int MOST_ORDERS = 1_000;
     private static final int FIRST_STEPS = 8;
 
     private final Instruments instruments;
@@ -151,12 +151,14 @@ public final class Prefetch {
         fetchAroundOrders();
     }
 
-    /** The same for a walk that only reads the orders. */
-    public void beforeWalk(BookSide side, long limit, int most) {
+    /** The same for a walk that only reads the orders. Returns how many it has fetched. */
+    public int beforeWalk(BookSide side, long limit, long quantity, int most) {
         mostMet = Math.min(most, MOST_ORDERS);
-        sweeps.expect(side, limit, Long.MAX_VALUE);
+        sweeps.expect(side, limit, quantity);
         finishSweeps();
+        int fetched = met.size;
         met.clear();
+        return fetched;
     }
 
     /** For those of 64 accounts that have a bit. */
@@ -218,8 +220,8 @@ public final class Prefetch {
             if (makers != null && size != 0) {
                 long mark = makers.instrument.referencePrice();
                 long mostRoom = mark * (2 * makers.instrument.maintenanceMarginBps() / 5) / Arithmetic.BPS;
-                long grid = makers.instrument.grid;
-                sweeps.expect(makers, (mark - makers.signed(mostRoom)) / grid * grid, Math.abs(size));
+
+                sweeps.expect(makers, mark - makers.signed(mostRoom), Math.abs(size));
             }
         }
     }

@@ -1,10 +1,12 @@
 package meridian.core.state;
 
+import static meridian.core.store.Table.NONE;
+
 import meridian.core.store.Numbers;
 
 /**
  * The part of a {@link Prefetch} that finds the resting orders which takers will meet. All the takers on one side of one
- * book count as one <i>sweep</i>, since each begins where the last ended. In each step every sweep enters one more level,
+ * book count as one <i>sweep</i>, since each begins where the last ended. In each step every sweep crosses one more page of levels,
  * and every queue that has been entered gives one more order.
  */
 final class SweepPrefetch {
@@ -20,8 +22,8 @@ final class SweepPrefetch {
     private final int[] reached;
     private final long[] lastRungs;
     private final long[] wanted;
-    /** Is 1 or 0. One that has stopped goes on from its last level if another taker turns up. */
-    private final int[] isGoing;
+    /** One that has stopped goes on from its last level if another taker turns up. */
+    private final boolean[] isGoing;
 
     private final Numbers sweeps;
 
@@ -35,7 +37,7 @@ final class SweepPrefetch {
         sweeps = new Numbers(takers);
         sides = new Numbers(takers);
         reached = new int[takers];
-        isGoing = new int[takers];
+        isGoing = new boolean[takers];
         lastRungs = new long[takers];
         wanted = new long[takers];
         queues = new Numbers(makers);
@@ -55,12 +57,12 @@ final class SweepPrefetch {
             reached[sweep] = resting.bestLevel();
             lastRungs[sweep] = 0;
             wanted[sweep] = 0;
-            isGoing[sweep] = 0;
-            levels.wantLevel(reached[sweep]);
+            isGoing[sweep] = false;
+            levels.wantPageOf(reached[sweep]);
         }
-        sweeps.addIf(1 - isGoing[sweep], sweep);
-        isGoing[sweep] = 1;
-        lastRungs[sweep] = Math.max(lastRungs[sweep], limit == 0 ? Long.MAX_VALUE : resting.rung(limit));
+        sweeps.addIf(isGoing[sweep] ? 0 : 1, sweep);
+        isGoing[sweep] = true;
+        lastRungs[sweep] = Math.max(lastRungs[sweep], limit == 0 ? Long.MAX_VALUE : resting.rungBesideBest(limit));
         wanted[sweep] += quantity;
     }
 
@@ -75,39 +77,42 @@ final class SweepPrefetch {
     /** Goes on from what has just been fetched. It adds the orders to the list, until that has this many. */
     void step(Numbers makers, int most) {
         meetOrders(makers);
-        if (makers.size + queues.size + sweeps.size <= most) {
-            enterLevels();
-        } else {
-            sweeps.clear();
-            queues.size = Math.max(0, Math.min(queues.size, most - makers.size));
-        }
-        for (int queue = 0; queue < queues.size; queue++) {
-            orders.want(queues.values[queue]);
-        }
-        for (int sweep = 0; sweep < sweeps.size; sweep++) {
-            levels.wantLevel(reached[sweeps.values[sweep]]);
-        }
-    }
-
-    private void enterLevels() {
         int count = sweeps.size;
         sweeps.clear();
         for (int index = 0; index < count; index++) {
             int sweep = sweeps.values[index];
-            int level = reached[sweep];
-            int within = noneNegative(lastRungs[sweep] - levels.rung(level));
-            int met = within & Levels.hasPrice(level);
-            wantedOfQueue[queues.size] = wanted[sweep];
-            queues.addIf(met & noneNegative(wanted[sweep] - 1), Level.peekFirst(levels, level));
-
-            long shown = met * Level.peekQuantity(levels, level);
-            int next = levels.peekOnward(level);
-            int goesOn = within & noneNegative((wanted[sweep] - shown) | (next - 1));
-            isGoing[sweep] = goesOn;
-            wanted[sweep] -= goesOn * shown;
-            reached[sweep] += goesOn * (next - level);
-            sweeps.addIf(goesOn, sweep);
+            isGoing[sweep] = crossPage(sweep, most - makers.size);
+            if (isGoing[sweep]) {
+                sweeps.add(sweep);
+                levels.wantPageOf(reached[sweep]);
+            }
         }
+        queues.size = Math.max(0, Math.min(queues.size, most - makers.size));
+        for (int queue = 0; queue < queues.size; queue++) {
+            orders.want(queues.values[queue]);
+        }
+    }
+
+    /** Enters the queues that are wanted in the page which the sweep has reached, and returns whether it goes on to the next page. */
+    private boolean crossPage(int sweep, int room) {
+        int level = reached[sweep];
+        int page = Levels.page(level);
+        long lastLevel = lastRungs[sweep] - levels.rung(level) + level;
+        long left = wanted[sweep];
+        while (level != NONE && Levels.page(level) == page && level <= lastLevel && queues.size < room) {
+            if (Levels.hasPrice(level) != 0) {
+                wantedOfQueue[queues.size] = left;
+                queues.addIf(noneNegative(left - 1), Level.peekFirst(levels, level));
+                if (left < Level.peekQuantity(levels, level)) {
+                    break;
+                }
+                left -= Level.peekQuantity(levels, level);
+            }
+            level = levels.peekOnward(level);
+        }
+        reached[sweep] = level;
+        wanted[sweep] = left;
+        return level != NONE && Levels.page(level) != page;
     }
 
     private void meetOrders(Numbers makers) {

@@ -84,11 +84,6 @@ public abstract class Cursor {
         pool.release(slab(), start, row, words);
     }
 
-    /** Starts bringing the row's first line into the cache, and returns nothing of use. */
-    protected final long touch() {
-        return word(Words.SEAL);
-    }
-
     /** Is 0 for an unused row. */
     protected final long key() {
         return Words.load(slab(), start, Words.KEY);

@@ -19,6 +19,7 @@ import meridian.protocol.sbe.Side;
 
 /** A perpetual's mark, which is its index, and the funding that follows from its book's premium over that. */
 final class MarkPrices {
+    private static final int FEWEST_ORDERS_FETCHED = 8;
     private static final int MAX_ORDERS_VISITED = 500;
     private static final long MAX_PREMIUM_PPM = 5_000;
     /** Orders set the funding only if they are worth this share of the positions that pay it. */
@@ -80,6 +81,7 @@ final class MarkPrices {
                 perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
         long standingSince = pricing.feedNumberAtIndex(perpetual.id());
         int lapsed = 0;
+        int fetched = 0;
         int row = books.first(perpetual.side(side));
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {
             long price = order.moveTo(row).price();
@@ -87,8 +89,11 @@ final class MarkPrices {
                 break;
             }
             row = books.behind(order);
-            if (Prefetch.isDueAfter(visited)) {
-                prefetch.beforeWalk(perpetual.side(side), index, 2 * visited);
+            if (visited == fetched) {
+                long quantity = visited == 0 ? missing / Math.max(1, perpetual.up(price, 1)) + 1 : Long.MAX_VALUE;
+                int most = visited == 0 ? MAX_ORDERS_VISITED : 2 * visited + FEWEST_ORDERS_FETCHED;
+                fetched = Math.max(
+                        2 * visited + 1, lapsed + prefetch.beforeWalk(perpetual.side(side), index, quantity, most));
             }
             if (cancels.ifVoid(perpetual.side(side), order)) {
                 if (Prefetch.isDueAfter(++lapsed)) {
