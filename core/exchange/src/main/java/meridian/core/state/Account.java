@@ -51,7 +51,7 @@ public final class Account extends Cursor {
     }
 
     public Account moveTo(int id) {
-        moveTo(id, WIDTH);
+        standOn(id, WIDTH, WIDTH);
         return this;
     }
 
@@ -125,12 +125,12 @@ public final class Account extends Cursor {
         set(HAS_RINGS, hasRings);
     }
 
-    /** If so, it is in {@link State#changed}, which would be a cache miss away. */
+    /** If so, it is in {@link ChangedAccounts}, which would be a cache miss away. */
     boolean isNotedAsChanged() {
         return is(CHANGED);
     }
 
-    public void setNotedAsChanged(boolean noted) {
+    void setNotedAsChanged(boolean noted) {
         set(CHANGED, noted);
     }
 
@@ -222,7 +222,7 @@ public final class Account extends Cursor {
 
     /** Adds terms that, were their marks to double, would change by at most {@code swing} together. */
     public void addRequirement(long amount, long swing, int terms) {
-        add(REQUIREMENT, amount);
+        setWord(REQUIREMENT.word(), Math.addExact(requirement(), amount));
         count(
                 SENSITIVITY,
                 Math.min((swing >> Drift.PART_BITS) + (long) terms * ROUNDINGS, SENSITIVITY.ones() - get(SENSITIVITY)));
@@ -239,7 +239,7 @@ public final class Account extends Cursor {
     }
 
     private static long block(long bits, long line) {
-        return Blocks.block((int) bits, (int) line << Blocks.SMALLEST_BITS);
+        return bits << Integer.SIZE | line << Blocks.SMALLEST_BITS;
     }
 
     void setIndexBlock(long block) {

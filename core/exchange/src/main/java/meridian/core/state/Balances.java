@@ -6,7 +6,7 @@ import meridian.core.store.SummedSlabs;
 /** The table of {@link Balance}s, and the ways to use one in passing. */
 public final class Balances extends AccountTable {
     private final Assets assets;
-    private final AccountSet changed;
+    private final ChangedAccounts changed;
     private final TouchedAccounts touchedAccounts;
     private final Balance asked = new Balance(this);
 
@@ -20,7 +20,7 @@ public final class Balances extends AccountTable {
             Accounts accounts,
             HoldingIndex index,
             Assets assets,
-            AccountSet changed,
+            ChangedAccounts changed,
             TouchedAccounts touchedAccounts) {
         super(store, Balance.LAYOUT, accounts, index, HoldingIndex.BALANCE);
         this.marginRows = new SummedSlabs(store);
@@ -75,10 +75,7 @@ public final class Balances extends AccountTable {
 
     /** For any account whose equity or margin may be about to change. */
     void noteChange(Account account, int perpetual) {
-        if (!account.isNotedAsChanged()) {
-            account.setNotedAsChanged(true);
-            changed.add(account.id());
-        }
+        changed.add(account);
         touchedAccounts.add(account.id(), perpetual);
     }
 

@@ -16,7 +16,7 @@ public final class BookSide {
     final long holdingKey;
 
     private byte leftTheGrid;
-    private final byte sells;
+    private final byte sign;
     private final short heldAsset;
     private BookSide opposite;
     private long bandEdge;
@@ -28,7 +28,7 @@ public final class BookSide {
 
     BookSide(Instrument instrument, Side side) {
         this.instrument = instrument;
-        this.sells = (byte) Sides.sells(side);
+        this.sign = (byte) Sides.signed(side, 1);
         this.heldAsset = (short)
                 (instrument.isPerpetual() || side == Side.Buy ? instrument.quoteAsset() : instrument.baseAsset());
         this.holdingKey = instrument.isPerpetual()
@@ -48,17 +48,17 @@ public final class BookSide {
     }
 
     public Side side() {
-        return Sides.of(sells);
+        return Sides.of(sells());
     }
 
     /** Is 1 or 0. */
     public int sells() {
-        return sells;
+        return sign >>> (Integer.SIZE - 1);
     }
 
     /** Negates an amount for a sell. */
     public long signed(long amount) {
-        return (1 - 2L * sells) * amount;
+        return sign * amount;
     }
 
     /** Whether an order on this side with this limit would trade at the price. */
@@ -89,7 +89,7 @@ public final class BookSide {
 
     private long edgeAt(long reach) {
         long tick = instrument.tickSize();
-        long price = instrument.referencePrice() + signed(reach) + sells * (tick - 1);
+        long price = instrument.referencePrice() + signed(reach) + sells() * (tick - 1);
         return instrument.clampPrice(price / tick * tick);
     }
 
@@ -122,7 +122,7 @@ public final class BookSide {
 
     /** That of the price itself, or of the next better one on the grid. */
     long rungOnGrid(long price) {
-        return origin() - signed((price + (1 - sells) * (instrument.grid - 1)) / instrument.grid);
+        return origin() - signed((price + (1 - sells()) * (instrument.grid - 1)) / instrument.grid);
     }
 
     /** For reading ahead: on the ladder that the best price is on. */
@@ -148,7 +148,7 @@ public final class BookSide {
     }
 
     private long origin() {
-        return (2L * (instrument.id() + 1 - sells)) << Ladder.RANK_BITS;
+        return (2L * (instrument.id() + 1 - sells())) << Ladder.RANK_BITS;
     }
 
     long price(long rung) {
@@ -158,7 +158,7 @@ public final class BookSide {
     /** It changes only with the instrument's copies, unless a field is damaged. */
     long sum() {
         return holdingKey
-                + sells
+                + sign
                 + heldAsset
                 + bandEdge
                 + instrument.grid

@@ -74,7 +74,7 @@ public final class Books {
         int last = level.moveTo(joined).append(order.row());
         order.joinLevel(joined, last);
         if (last != NONE) {
-            orders.set(last, Order.QUEUE.next(), order.row());
+            orders.link(last, Order.QUEUE.next(), order.row());
         }
         return level.addQuantity(order.shown());
     }
@@ -121,12 +121,12 @@ public final class Books {
         if (ahead == NONE) {
             level.setFirst(behind);
         } else {
-            orders.set(ahead, Order.QUEUE.next(), behind);
+            orders.link(ahead, Order.QUEUE.next(), behind);
         }
         if (behind == NONE) {
             level.setLast(ahead);
         } else {
-            orders.set(behind, Order.QUEUE.previous(), ahead);
+            orders.link(behind, Order.QUEUE.previous(), ahead);
         }
         if ((ahead | behind) == NONE) {
             closeLevel(side, order.level());

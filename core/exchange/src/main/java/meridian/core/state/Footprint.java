@@ -174,7 +174,7 @@ public final class Footprint extends DenseTable {
 
     /** A fenced replica holds two states for a while, and a fifth of the heap is for all else. */
     public long room() {
-        long megabytes = get(check(ROW), HEAP);
+        long megabytes = get(checkUnlessTrusting(ROW), HEAP);
         return ((megabytes == 0 ? LARGEST_HEAP_MEGABYTES : megabytes) << 20) * 2 / 5;
     }
 
@@ -184,7 +184,7 @@ public final class Footprint extends DenseTable {
 
     private long bytes(int moreAccounts, int moreAssets, int morePerpetuals) {
         long accounts = state.accounts.places.count() + moreAccounts;
-        long assets = get(check(ROW), ASSETS) + moreAssets;
+        long assets = get(checkUnlessTrusting(ROW), ASSETS) + moreAssets;
         long slabs = OTHER_SLABS + assets + get(ROW, PERPETUALS) + morePerpetuals;
         return ORDER_BYTES * get(ROW, MOST_ORDERS)
                 + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
@@ -200,7 +200,7 @@ public final class Footprint extends DenseTable {
 
     private void raise(Column most, int count) {
         if (count > get(ROW, most)) {
-            set(check(ROW), most, count);
+            set(checkUnlessTrusting(ROW), most, count);
             derive(ROW);
         }
     }

@@ -101,7 +101,11 @@ public final class Instruments extends DenseTable {
     /** Returns the checked instrument, or null if that ID is not listed. */
     public Instrument find(int id) {
         Instrument instrument = id >= 0 && id <= MAX_ID ? byId[id] : null;
-        invariant(instrument == null ? !exists(id) : instrument.checked().id() == id, "an instrument has its cursor");
+        invariant(
+                instrument == null
+                        ? !exists(id)
+                        : isTrusted() || instrument.checked().id() == id,
+                "an instrument has its cursor");
         return instrument;
     }
 

@@ -13,7 +13,7 @@ final class Level extends Cursor {
     }
 
     Level moveTo(int level) {
-        moveTo(Levels.page(level), Levels.WIDTH);
+        standOn(Levels.page(level), Levels.WIDTH, Levels.WIDTH);
         quantityWord = WORDS * (level & Levels.PAIR_ONES);
         return this;
     }

@@ -71,7 +71,7 @@ final class Levels extends KeyedTable {
     int occupy(long rung) {
         int page = find(pageKey(rung));
         int level = level(page == NONE ? addPage(pageKey(rung)) : page, rung);
-        set(page(level), OCCUPIED, get(page(level), OCCUPIED) | (1L << place(level)));
+        link(page(level), OCCUPIED, getInt(page(level), OCCUPIED) | (1 << place(level)));
         return level;
     }
 

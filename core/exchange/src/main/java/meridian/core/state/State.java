@@ -35,9 +35,7 @@ public final class State {
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
     public final RequestEnds requestEnds = store.add(new RequestEnds(store));
     public final StreamEnds feedEnds = store.add(StreamEnds.named("feedEnds", store, timelines));
-    /** Accounts whose equity may have changed, other than by the marks, since the cover was last worked out. */
-    public final AccountSet changed = new AccountSet(store);
-
+    public final ChangedAccounts changed = new ChangedAccounts(store);
     public final TouchedAccounts touched = new TouchedAccounts();
     final HoldingIndex holdings = new HoldingIndex(store, accounts);
     public final Balances balances = store.add(new Balances(store, accounts, holdings, assets, changed, touched));

@@ -196,7 +196,8 @@ public final class Venue extends Cursor {
     }
 
     public long nextFenceNumber() {
-        return add(FENCES, 1);
+        set(FENCES, fenceCount() + 1);
+        return fenceCount();
     }
 
     /** When the core would be done with all meetings so far, were it as slow as {@link SweepQuotas} allows for. */

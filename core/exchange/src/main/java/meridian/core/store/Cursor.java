@@ -31,9 +31,8 @@ public abstract class Cursor {
 
     /** Takes any ID at all, and returns whether a table whose rows are IDs has such a record. */
     protected final boolean moveToId(int id, int width) {
-        if (Slabs.FLAT && store.trusting
-                ? id <= 0 || id > table.highestRow() || table.peekKey(id, width) == 0
-                : table.slabOrNull(id, width) == null) {
+        // Flat memory reads as zeros where no slab has been made, but those have no seal.
+        if (Slabs.FLAT && store.cares == 0 ? (id | table.highestRow() - id) < 0 : table.slabOrNull(id, width) == null) {
             return false;
         }
         moveTo(id, width);
@@ -47,18 +46,27 @@ public abstract class Cursor {
 
     /** Checks the seal against the first words of the row, and so takes the others to be 0. With none, it checks nothing. */
     protected final void moveTo(int row, int width, int checkedWords) {
-        table.beforeUse(row, checkedWords);
+        standOn(row, width, checkedWords);
+        keyFactor = Table.keyFactor(key());
+    }
+
+    /** A quicker move, for a cursor that changes logical columns only through {@link #set}. */
+    protected final void standOn(int row, int width, int checkedWords) {
+        if (store.cares != 0) {
+            table.takeCare(row, checkedWords);
+        }
         if (!Slabs.FLAT) {
             this.slab = table.slab(row, width);
         }
         this.start = table.start(row, width);
         this.row = row;
-        keyFactor = Table.keyFactor(key());
     }
 
     /** Follows a move that checked nothing. */
     protected final void check(int words) {
-        table.beforeUse(row, words);
+        if (store.cares != 0) {
+            table.takeCare(row, words);
+        }
     }
 
     /** Checks the row again, for a cursor that has stood on it since an earlier record. */
@@ -70,7 +78,7 @@ public abstract class Cursor {
 
     /** Moves to a row of the pool that was free, and gives it this key. */
     protected final void moveToNew(PooledTable pool, long key, int width) {
-        moveTo(pool.takeFree(), width, 0);
+        standOn(pool.takeFree(), width, 0);
         if (key() != 0) {
             throw table.damaged(row);
         }
@@ -102,7 +110,10 @@ public abstract class Cursor {
     }
 
     protected final void set(Column column, long value) {
-        store.hash += column.write(slab(), start, value) * keyFactor;
+        long weight = column.write(slab(), start, value);
+        if (column.weight() != 0) {
+            store.hash += weight * Table.keyFactor(key());
+        }
     }
 
     protected final void set(Column column, boolean flag) {
@@ -123,6 +134,17 @@ public abstract class Cursor {
         addToWord(word, value - word(word));
     }
 
+    /** Likewise for five words in a row. */
+    protected final void setWords(int word, long first, long second, long third, long fourth, long fifth) {
+        long[] words = slab();
+        long change = Words.replace(words, start, word, first)
+                + Words.replace(words, start, word + 1, second)
+                + Words.replace(words, start, word + 2, third)
+                + Words.replace(words, start, word + 3, fourth)
+                + Words.replace(words, start, word + 4, fifth);
+        Words.store(words, start, Words.SEAL, word(Words.SEAL) + change);
+    }
+
     protected final void hashIn(long weight) {
         store.hash += weight * keyFactor;
     }
@@ -131,6 +153,7 @@ public abstract class Cursor {
      * For a change to several columns, whose weights the caller adds up and gives to {@link #hashIn}. The column must fill its word.
      */
     protected final long weighedAdd(Column column, long change) {
+        assert column.ones() == -1;
         addToWord(column.word(), change);
         return change * column.weight();
     }
@@ -140,10 +163,10 @@ public abstract class Cursor {
         addToWord(column.word(), change << column.shift());
     }
 
-    /** Returns the new value. A total that outgrows 64 bits stops the core, rather than turn into a wrong one. */
+    /** Returns the new value of a column that fills its word. A total that outgrows 64 bits stops the core, rather than turn into a wrong one. */
     protected final long add(Column column, long change) {
         long value = Math.addExact(get(column), change);
-        set(column, value);
+        hashIn(weighedAdd(column, change));
         return value;
     }
 

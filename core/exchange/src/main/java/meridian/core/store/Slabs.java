@@ -58,9 +58,9 @@ public class Slabs {
         return FLAT ? region + (word & (long) Integer.MAX_VALUE) * Long.BYTES : ((long) word & WORDS - 1) * Long.BYTES;
     }
 
-    /** Takes any index at all. */
+    /** Takes any index that is not negative. */
     public final long getLong(int index) {
-        return FLAT && index < 0 ? 0 : Words.load(slabOrAbsent(index >>> BITS), offset(index), 0);
+        return Words.load(slabOrAbsent(index >>> BITS), offset(index), 0);
     }
 
     /** For reading ahead: as {@link #getLong}, but an index beyond the last slab may give some other word. */

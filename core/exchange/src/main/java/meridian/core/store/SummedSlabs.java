@@ -24,17 +24,20 @@ public class SummedSlabs extends Slabs {
     }
 
     public final void setLong(int index, long value) {
-        long[] slab = slabOrNew(index >>> BITS);
-        long before = Words.load(slab, offset(index), 0);
-        Words.store(slab, offset(index), 0, value);
-        sums[index >>> BITS] += value - before;
+        addToLong(index, value - getLong(index));
     }
 
     /** Counts in halves of words. */
     public final void setInt(int index, int value) {
-        long word = getLong(index >>> 1);
-        int shift = index * Integer.SIZE;
-        setLong(index >>> 1, word ^ Integer.toUnsignedLong((int) (word >>> shift) ^ value) << shift);
+        addToLong(
+                index >>> 1,
+                Integer.toUnsignedLong(value) - Integer.toUnsignedLong(getInt(index)) << index * Integer.SIZE);
+    }
+
+    private void addToLong(int index, long change) {
+        long[] slab = slabOrNew(index >>> BITS);
+        Words.store(slab, offset(index), 0, Words.load(slab, offset(index), 0) + change);
+        sums[index >>> BITS] += change;
     }
 
     /** Fault injection: flips a bit as failing memory would, with no word to the sum. */

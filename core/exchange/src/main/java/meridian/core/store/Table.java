@@ -85,6 +85,13 @@ public abstract class Table extends Rows implements Records {
         set(row, column, flag ? 1 : 0);
     }
 
+    /** A quicker {@link #set}, for a derived column and a row number that is known to fit it. */
+    public final void link(int row, Column column, int to) {
+        long[] slab = slabToChange(row, column.width());
+        long start = start(row, column.width());
+        Words.add(slab, start, column.word(), column.place(to - column.read(slab, start)));
+    }
+
     /** Returns the new value. A total that outgrows 64 bits stops the core, rather than turn into a wrong one. */
     public final long add(int row, Column column, long change) {
         long value = Math.addExact(get(row, column), change);
@@ -126,7 +133,7 @@ public abstract class Table extends Rows implements Records {
         }
     }
 
-    private void takeCare(int row, int checkedWords) {
+    final void takeCare(int row, int checkedWords) {
         long[] slab = slabOrNull(row, width);
         if (slab == null || checkedWords > 0 && !store.trusting && !isSealed(slab, row, checkedWords)) {
             throw damaged(row);
@@ -161,6 +168,10 @@ public abstract class Table extends Rows implements Records {
 
     /** For a table that keeps copies of some fields of these rows elsewhere. */
     protected void checkCopies(int from, int to) {}
+
+    protected final boolean isTrusted() {
+        return store.trusting;
+    }
 
     /** For a row that nearly every order reads: see {@link Store#trust}. */
     public final int checkUnlessTrusting(int row) {

@@ -43,6 +43,13 @@ final class Words {
         store(slab, start, SEAL, load(slab, start, SEAL) + change * weightOf(word));
     }
 
+    /** Returns by how much the seal must move. */
+    static long replace(long[] slab, long start, int word, long value) {
+        long change = value - load(slab, start, word);
+        store(slab, start, word, value);
+        return change * weightOf(word);
+    }
+
     private static long weightOf(int word) {
         return (long) word * WEIGHT_STEP - 1;
     }
@@ -73,9 +80,16 @@ final class Words {
 
     /** A damaged row stays visibly damaged. */
     static void clear(long[] slab, long start, int width) {
-        store(slab, start, SEAL, load(slab, start, SEAL) - weight(slab, start, width));
-        for (int word = 1; word < width; word++) {
-            store(slab, start, word, 0);
+        long change = replace(slab, start, KEY, 0) + replace(slab, start, 2, 0) + replace(slab, start, 3, 0);
+        if (width >= PER_LINE) { // Word by word, since a loop takes several times as long.
+            change += replace(slab, start, 4, 0)
+                    + replace(slab, start, 5, 0)
+                    + replace(slab, start, 6, 0)
+                    + replace(slab, start, 7, 0);
         }
+        for (int word = PER_LINE; word < width; word++) {
+            change += replace(slab, start, word, 0);
+        }
+        store(slab, start, SEAL, load(slab, start, SEAL) + change);
     }
 }

@@ -72,7 +72,7 @@ public final class Cover {
     public void examineAll() {
         for (int place = 1; place <= places.count(); place++) {
             margin.renew(account.moveTo(places.accountAt(place)));
-            state.changed.add(account.id());
+            state.changed.add(account);
         }
         amount();
     }
@@ -100,7 +100,7 @@ public final class Cover {
 
     private void examineDue(int word, long lead) {
         long lowest = lowestLimits.getLong(word);
-        long due = state.changed.getLong(word);
+        long due = state.changed.word(word);
         if (lowest != NEVER && lowest < lead) {
             lowest = NEVER;
             for (int id = word * Long.SIZE; id < (word + 1) * Long.SIZE; id++) {
@@ -126,8 +126,7 @@ public final class Cover {
     /** Returns its new limit. */
     private long examine(int id) {
         state.visits++;
-        state.changed.remove(id);
-        account.moveTo(id).setNotedAsChanged(false);
+        state.changed.remove(account.moveTo(id));
         long limit = NEVER;
         long deficit = 0;
         if (account.isFlat()) {

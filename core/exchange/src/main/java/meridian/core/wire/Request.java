@@ -12,7 +12,7 @@ public class Request {
     private static final int HEADER = MessageHeaderDecoder.ENCODED_LENGTH;
 
     private final byte[] bytes;
-    private int start;
+    private long start;
 
     public Request(byte[] bytes) {
         this.bytes = bytes;
