@@ -2,6 +2,7 @@ package meridian.replica;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import meridian.core.DamagedStateException;
 import meridian.core.UnknownVersionException;
@@ -24,6 +25,7 @@ final class CoreThread implements Duty {
     private final Network network;
     private final Network replicaThread;
     private final Mailbox mailbox;
+    private final Executor background;
     private final SlabSupply slabSupply;
     private final LookBudget lookBudget;
 
@@ -42,7 +44,8 @@ final class CoreThread implements Duty {
         this.network = network;
         this.replicaThread = replicaThread;
         mailbox = new Mailbox(network);
-        slabSupply = new SlabSupply(node.background());
+        background = node.background();
+        slabSupply = new SlabSupply(background);
         lookBudget = new LookBudget(node.clock());
         nextUpkeepNanos = node.clock().nanoTime();
         oldest = tail.oldest();
@@ -97,7 +100,7 @@ final class CoreThread implements Duty {
             return 0;
         }
         int looks = lookBudget.takeLooks(lines, follower.core(), decided);
-        follower.scrub(nowNanos);
+        follower.scrub(nowNanos, background);
         slabSupply.poll(follower.core());
         idleNanos = Math.min(tail.idleNanos(), follower.idleNanos());
         return (decided ? 1 : 0) + looks;

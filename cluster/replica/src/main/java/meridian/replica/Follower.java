@@ -2,6 +2,7 @@ package meridian.replica;
 
 import java.util.HashSet;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import meridian.core.Core;
@@ -47,7 +48,7 @@ final class Follower implements RecordHandler {
     private final ReadAhead readAhead;
     private final Foresight foresight;
     private final RecordGate gate;
-    private final ScrubPace scrubPace = new ScrubPace();
+    private final Scrubber scrubber;
     private final TopWriter topWriter = new TopWriter();
     private final IntPredicate savesMarkerOf;
     private boolean atMarker;
@@ -91,6 +92,7 @@ final class Follower implements RecordHandler {
             IntPredicate savesMarkerOf) {
         this.gate = gate;
         core = saved.core();
+        scrubber = new Scrubber(core);
         start = saved.stamp();
         this.nodeId = nodeId;
         this.readAhead = core.readingAhead(this);
@@ -264,18 +266,13 @@ final class Follower implements RecordHandler {
         }
     }
 
-    /** Finds damage in state that no message touches, a little at a time. */
-    void scrub(long nowNanos) {
-        if (scrubPace.isDue(nowNanos)) {
-            core.scrub(scrubPace.step(nowNanos, core.records()));
-        }
+    void scrub(long nowNanos, Executor background) {
+        scrubber.poll(nowNanos, background);
     }
 
     /** How long until there is more to scrub, or to summarise. */
     long idleNanos() {
-        return summary.sequence() != core.sequence() && batch != null
-                ? SUMMARY_NANOS
-                : ScrubPace.idleNanos(core.records());
+        return summary.sequence() != core.sequence() && batch != null ? SUMMARY_NANOS : scrubber.idleNanos();
     }
 
     private void summarise() {

@@ -15,6 +15,7 @@ import meridian.core.snapshot.SavedColumns;
 import meridian.core.snapshot.Snapshot;
 import meridian.core.state.State;
 import meridian.core.store.Damage;
+import meridian.core.store.Scrub;
 import meridian.core.store.SpareSlabs;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Trading;
@@ -252,6 +253,11 @@ public final class Core extends ExchangeView implements RecordHandler {
     /** Checks the next few records for damage, and starts again after {@link #records()} of them. */
     public void scrub(int records) {
         state.store.scrub(records);
+    }
+
+    /** The same in parts, of which another thread can do the long one. */
+    public Scrub newScrub() {
+        return new Scrub(state.store);
     }
 
     public long records() {

@@ -94,7 +94,8 @@ public class Slabs {
     }
 
     final long[] slabOrNull(int slab) {
-        return slab >= 0 && slab < slabs.length ? slabs[slab] : null;
+        long[][] all = slabs;
+        return slab >= 0 && slab < all.length ? all[slab] : null;
     }
 
     /** It must have been made, or this may throw. */

@@ -10,9 +10,6 @@ import java.util.stream.IntStream;
 
 /** All the tables, and the hash of their logical content. */
 public final class Store {
-    /** Checking a slab of an index takes about as long as checking this many rows. */
-    private static final int STEPS_PER_SLAB = 1_024;
-
     public final SpareSlabs spares = new SpareSlabs();
     public final WantedLines wanted = new WantedLines();
 
@@ -28,11 +25,9 @@ public final class Store {
 
     final List<SummedSlabs> indexes = new ArrayList<>();
 
-    private final List<Table> tables = new ArrayList<>();
-    /** The table, or after those the index, that is being scrubbed, and how far that has come. */
-    private int scrubbed;
+    final List<Table> tables = new ArrayList<>();
 
-    private int step;
+    private final Scrub scrub = new Scrub(this);
 
     /** A table comes after those that its {@link Table#derive} reads. */
     public <T extends Table> T add(T table) {
@@ -80,41 +75,15 @@ public final class Store {
             rows += tables.get(index).highestRow() + 1;
         }
         for (int index = 0; index < indexes.size(); index++) {
-            rows += (long) STEPS_PER_SLAB * indexes.get(index).slabsUsed();
+            rows += (long) Scrub.STEPS_PER_PIECE * indexes.get(index).slabsUsed();
         }
         return rows;
     }
 
-    /** Checks the next rows in memory order, which is several times cheaper than following links. */
+    /** Checks the next so many. */
     public void scrub(int rows) {
-        for (int left = rows; left > 0; ) {
-            left -= scrubbed < tables.size()
-                    ? scrub(tables.get(scrubbed), left)
-                    : scrub(indexes.get(scrubbed - tables.size()), left);
-        }
-    }
-
-    private int scrub(Table table, int most) {
-        int steps = Math.min(most, table.highestRow() + 1 - step);
-        table.checkRows(step, step + steps);
-        return advance(steps, table.highestRow() + 1);
-    }
-
-    private int scrub(SummedSlabs index, int most) {
-        int end = STEPS_PER_SLAB * index.slabsUsed();
-        if (step < end && step % STEPS_PER_SLAB == 0) {
-            index.scrub(step / STEPS_PER_SLAB);
-        }
-        return advance(Math.min(Math.min(most, end - step), STEPS_PER_SLAB - step % STEPS_PER_SLAB), end);
-    }
-
-    private int advance(int steps, int end) {
-        step += steps;
-        if (step == end) {
-            scrubbed = (scrubbed + 1) % (tables.size() + indexes.size());
-            step = 0;
-        }
-        return steps;
+        scrub.plan(rows);
+        scrub.check();
     }
 
     /** Checks every seal, and that the records which the indexes lead to add up to the hash. */

@@ -1,7 +1,5 @@
 package meridian.core.store;
 
-import static meridian.core.store.Invariant.invariant;
-
 import java.util.Arrays;
 import java.util.BitSet;
 import org.agrona.collections.IntArrayList;
@@ -49,15 +47,20 @@ public class SummedSlabs extends Slabs {
         return used.size();
     }
 
-    /** Checks one of those, counted from 0. */
-    final void scrub(int place) {
-        long[] slab = slabOrNull(used.getInt(place));
-        long start = offset(used.getInt(place) * WORDS);
+    /** One of those, counted from 0. */
+    final int usedSlab(int place) {
+        return used.getInt(place);
+    }
+
+    /** For any thread. */
+    final boolean addsUp(int number) {
+        long[] slab = slabOrNull(number);
+        long start = offset(number * WORDS);
         long sum = 0;
         for (int word = 0; slab != null && word < WORDS; word++) {
             sum += Words.load(slab, start, word);
         }
-        invariant(sum == sums[used.getInt(place)], "an index matches its sum");
+        return sum == sums[number];
     }
 
     @Override
