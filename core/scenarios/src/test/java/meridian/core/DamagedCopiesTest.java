@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import meridian.core.fixture.Exchange;
 import meridian.core.state.Instrument;
 import meridian.core.state.State;
+import meridian.core.state.Terms;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +58,9 @@ class DamagedCopiesTest {
     }
 
     private static List<Field> numbersOf(Object holder) {
-        List<Field> numbers = Stream.of(holder.getClass().getDeclaredFields())
+        List<Field> numbers = Stream.of(holder.getClass(), Terms.class)
+                .filter(type -> type.isInstance(holder))
+                .flatMap(type -> Stream.of(type.getDeclaredFields()))
                 .filter(field -> field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers()))
                 .toList();
         assertThat(numbers).isNotEmpty();
