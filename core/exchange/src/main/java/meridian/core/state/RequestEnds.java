@@ -14,7 +14,9 @@ import meridian.core.store.Store;
 public final class RequestEnds extends DenseTable {
     private static final Layout LAYOUT = new Layout("requestEnd", 4);
     private static final Column LAST_ID = LAYOUT.number("lastClientOrderId");
-    private static final Column TIMELINE = LAYOUT.unsigned("timeline", Integer.SIZE);
+    /** It is never 0, since a snapshot would leave out a blank last row, and a loaded copy would then use its number again. */
+    private static final Column NEXT_TIMELINE = LAYOUT.unsigned("nextTimeline", Integer.SIZE);
+
     private static final Column EARLIER = LAYOUT.unsigned("earlierEnd", Integer.SIZE);
 
     /** @param timeline its number in this history */
@@ -50,7 +52,7 @@ public final class RequestEnds extends DenseTable {
         if (earlier == NONE || get(check(earlier), LAST_ID) != lastClientOrderId) {
             int row = insert(highestRow() + 1L);
             set(row, LAST_ID, lastClientOrderId);
-            set(row, TIMELINE, endedTimeline);
+            set(row, NEXT_TIMELINE, endedTimeline + 1);
             set(row, EARLIER, earlier);
             newest.put(session, row);
         }
@@ -59,7 +61,7 @@ public final class RequestEnds extends DenseTable {
     /** Newest first. */
     public List<End> of(int session) {
         return IntStream.iterate(newest.of(session), row -> row != NONE, row -> getInt(row, EARLIER))
-                .mapToObj(row -> new End(getInt(check(row), TIMELINE), get(row, LAST_ID)))
+                .mapToObj(row -> new End(getInt(check(row), NEXT_TIMELINE) - 1, get(row, LAST_ID)))
                 .toList();
     }
 }
