@@ -18,6 +18,7 @@ MARKS = [
     ("Election", r"RatisInternals.lead\(division\);", '"leads"', "true"),
     ("Replicator", r"probing = false;", '"probed"', "true"),
     ("raft/DiskLog", r"hooks.onCommit\(\);", '"committed"', "termAt(before) != termAt(getLastCommittedIndex())"),
+    ("operator/Main", r"void main\(String\[\] arguments\) \{", '"FAULT:start"', 'arguments.length > 1 && arguments[0].equals("node")'),
     ("NodeCommand", r"Preloading.await\(\);", '"preloaded"', "true"),
     ("NodeCommand", r"LiveNode node = LiveNode.standalone[^;]*;", '"node"', "true"),
     ("sequencer/Sequencer", r"Network streamNetwork = node.newNetwork\(\);", '"role"', "true"),
