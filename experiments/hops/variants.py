@@ -7,7 +7,7 @@ CHANGES = [
     ("intake/Submitter", "REPORT_NANOS - Math", "(T.on(1) ? 2_000_000 : REPORT_NANOS) - Math"),
     # 2: four entries in flight with no spacing, as in 0.3.0.
     ("intake/Intake", "(isLarge ?", "(isLarge || T.on(2) && !awaitsOwnDisk() ?"),
-    ("intake/EntryPace", "* SPACING_STEP_NANOS", "* (T.on(2) ? 0 : SPACING_STEP_NANOS)"),
+    ("intake/EntryPace", "* SPACING_NANOS", "* (T.on(2) ? 0 : SPACING_NANOS)"),
     # 4096: nothing is compressed, as in 0.3.0.
     ("net/Lz4Frames", "if (length < SMALLEST_BYTES", "if (T.on(4096) || length < SMALLEST_BYTES"),
     # 4: relays hear attestations every 10 ms.

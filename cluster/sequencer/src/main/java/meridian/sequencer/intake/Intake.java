@@ -27,12 +27,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Intake implements LinkHandler {
     static final long TICK_NANOS = 100_000_000;
 
-    /** Followers can commit without the leader's disk, so when that hiccups, entries go on at this pace. */
-    static final long HICCUP_NANOS = 800_000;
-
     static final int ENTRIES_IN_FLIGHT = 16;
 
-    /** Except in a hiccup. A leader's questions queue behind these. */
+    /** A leader's questions queue behind these. More may go while its own disk hiccups, since followers can commit without that. */
     static final int LARGE_ENTRIES_IN_FLIGHT = 4;
 
     static final int LARGE_BYTES = Entry.MAX_BYTES / 8;
@@ -75,7 +72,7 @@ public final class Intake implements LinkHandler {
         this.venueClock = venueClock;
     }
 
-    /** Logs what has been gathered as soon as the disk is free: a second entry would only queue behind the fsync. */
+    /** Logs what has been gathered as soon as the {@link EntryPace} allows. */
     public int propose(long nowNanos) {
         // In this order: an index says nothing about our entries unless we still led after it was committed.
         long committedIndex = log.committedIndex();
@@ -122,8 +119,10 @@ public final class Intake implements LinkHandler {
         long intervalNanos = log.isMovingSites()
                 ? EntryPace.BETWEEN_SITES_NANOS
                 : Math.max(pace.intervalNanos(), EntryPace.spacingNanos(indicesInFlight.size()));
-        long leastNanos = Math.max(nextBytes > FULL_BYTES ? 0 : intervalNanos, awaitsOwnDisk() ? HICCUP_NANOS : 0);
-        return Math.max(0, leastNanos - Math.abs(nowNanos - appendedNanos));
+        if (nextBytes > FULL_BYTES) {
+            intervalNanos = awaitsOwnDisk() ? EntryPace.SPACING_NANOS : 0;
+        }
+        return Math.max(0, intervalNanos - Math.abs(nowNanos - appendedNanos));
     }
 
     private boolean awaitsOwnDisk() {

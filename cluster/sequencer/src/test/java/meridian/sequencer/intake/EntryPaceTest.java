@@ -14,9 +14,10 @@ class EntryPaceTest {
         EntryPace pace = new EntryPace(EntryPace.FITS_THE_LOAD);
 
         assertThat(after(pace, 40_000)).isZero();
-        assertThat(after(pace, 300_000)).isBetween(600_000L, 800_000L);
+        assertThat(after(pace, 110_000)).isBetween(600_000L, 800_000L);
+        assertThat(after(pace, 300_000)).isEqualTo(2_000_000);
         assertThat(after(pace, 1_500_000)).isEqualTo(2_000_000);
-        assertThat(after(pace, 100_000)).isZero();
+        assertThat(after(pace, 50_000)).isZero();
     }
 
     @Test

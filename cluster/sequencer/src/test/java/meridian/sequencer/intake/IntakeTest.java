@@ -181,7 +181,9 @@ class IntakeTest implements ReplicatedLog {
             offer(0, 1);
             return log.size() - committed >= Intake.ENTRIES_IN_FLIGHT;
         });
-        for (long start = System.nanoTime(); System.nanoTime() - start < 10 * Intake.HICCUP_NANOS; cycle()) {
+        for (long start = System.nanoTime();
+                System.nanoTime() - start < 2 * EntryPace.spacingNanos(Intake.ENTRIES_IN_FLIGHT);
+                cycle()) {
             offer(0, 1);
         }
 
@@ -199,7 +201,9 @@ class IntakeTest implements ReplicatedLog {
         term = NOT_LEADING;
         cycle();
         term = 1;
-        for (long start = System.nanoTime(); System.nanoTime() - start < 10 * Intake.HICCUP_NANOS; cycle()) {
+        for (long start = System.nanoTime();
+                System.nanoTime() - start < 2 * EntryPace.spacingNanos(Intake.ENTRIES_IN_FLIGHT);
+                cycle()) {
             offer(0, 1);
         }
 
@@ -212,6 +216,8 @@ class IntakeTest implements ReplicatedLog {
         commitAll();
         long tickNanos = System.nanoTime() + 2 * Intake.TICK_NANOS;
         assertThat(intake.propose(tickNanos)).isOne();
+        commitAll();
+        assertThat(intake.propose(tickNanos)).isZero();
         intake.report(tickNanos);
         assertThat(intake.idleNanos(tickNanos)).isEqualTo(Long.MAX_VALUE);
 
