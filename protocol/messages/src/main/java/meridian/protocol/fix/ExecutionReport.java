@@ -12,8 +12,8 @@ public final class ExecutionReport {
     static final char FILLED = '2';
     private static final char EXCHANGE_SYMBOL = '8';
     static final char ABSOLUTE = '3';
-    private static final int ADDED_LIQUIDITY = 1;
-    private static final int REMOVED_LIQUIDITY = 2;
+    private static final char ADDED_LIQUIDITY = '1';
+    private static final char REMOVED_LIQUIDITY = '2';
     private static final int EXTRA_AVERAGE_DECIMALS = 4;
 
     /** How an instrument's integers are written as decimals. */
@@ -36,7 +36,7 @@ public final class ExecutionReport {
                 .text(Tag.SYMBOL, notation.symbol())
                 .integer(Tag.SECURITY_ID, fill.instrumentId())
                 .character(Tag.SECURITY_ID_SOURCE, EXCHANGE_SYMBOL)
-                .integer(Tag.SIDE, fill.sideRaw())
+                .character(Tag.SIDE, (char) ('0' + fill.sideRaw()))
                 .decimal(Tag.LAST_PX, fill.price(), priceDecimals)
                 .decimal(Tag.LAST_QTY, fill.quantity(), quantityDecimals);
         writeProgress(fill.openQuantity(), fill.filledQuantity(), fill.filledValue(), notation, report)
@@ -71,13 +71,13 @@ public final class ExecutionReport {
 
     static void writeLiquidity(Liquidity liquidity, FixWriter report) {
         switch (liquidity) {
-            case Maker -> report.integer(Tag.LAST_LIQUIDITY_IND, ADDED_LIQUIDITY);
-            case Taker -> report.integer(Tag.LAST_LIQUIDITY_IND, REMOVED_LIQUIDITY);
+            case Maker -> report.character(Tag.LAST_LIQUIDITY_IND, ADDED_LIQUIDITY);
+            case Taker -> report.character(Tag.LAST_LIQUIDITY_IND, REMOVED_LIQUIDITY);
             default -> report.text(Tag.TEXT, liquidity.name());
         }
     }
 
-    /** Recovers the fill exactly, except that its time is cut to whole milliseconds and {@code sinceLastReport} is left alone. */
+    /** Recovers the fill exactly, except that its time is cut to whole milliseconds and that {@code sinceLastReport} is left alone, as is the tag if there is none. */
     public static void read(FixMessage report, ClearingFillEncoder fill) {
         fill.sequence(report.integer(Tag.SECONDARY_EXEC_ID))
                 .time(report.time(Tag.TRANSACT_TIME))
@@ -96,8 +96,10 @@ public final class ExecutionReport {
                 .filledQuantity(report.units(Tag.CUM_QTY))
                 .filledValue(report.units(Tag.GROSS_TRADE_AMT))
                 .fee(report.units(Tag.COMMISSION))
-                .tag(readTag(report))
                 .reportNumber(report.has(Tag.SECONDARY_ORDER_ID) ? report.integer(Tag.SECONDARY_ORDER_ID) : 0);
+        if (report.has(Tag.CL_ORD_LINK_ID)) {
+            fill.tag(readTag(report));
+        }
         if (report.has(Tag.NET_MONEY)) {
             long funding = report.units(Tag.ACCRUED_INTEREST_AMT);
             fill.proceeds(report.units(Tag.NET_MONEY) + funding + report.units(Tag.COMMISSION))
@@ -111,7 +113,7 @@ public final class ExecutionReport {
     }
 
     private static String readTag(FixMessage report) {
-        String tag = report.has(Tag.CL_ORD_LINK_ID) ? report.text(Tag.CL_ORD_LINK_ID) : "";
+        String tag = report.text(Tag.CL_ORD_LINK_ID);
         if (tag.length() > ClearingFillEncoder.tagLength()) {
             throw new FixFormatException("ClOrdLinkID is longer than any tag");
         }
@@ -120,10 +122,12 @@ public final class ExecutionReport {
 
     /** By long division, because the value with all the average's decimals may not fit in 64 bits. */
     private static long averagePrice(long quantity, long value, Notation notation) {
-        long average = value / quantity;
-        long remainder = value % quantity;
         int decimals = notation.quoteDecimals() - notation.quantityDecimals();
         int wanted = notation.priceDecimals() + EXTRA_AVERAGE_DECIMALS;
+        int atOnce = Math.max(0, Math.min(wanted - decimals, (Long.numberOfLeadingZeros(value) - 1) * 3 / 10));
+        long average = value * Digits.tenTo(atOnce) / quantity;
+        long remainder = value * Digits.tenTo(atOnce) - average * quantity;
+        decimals += atOnce;
         for (; decimals < wanted; decimals++) {
             average = average * 10 + remainder * 10 / quantity;
             remainder = remainder * 10 % quantity;
@@ -136,7 +140,7 @@ public final class ExecutionReport {
 
     private static Liquidity liquidity(FixMessage report) {
         if (report.has(Tag.LAST_LIQUIDITY_IND)) {
-            return report.integer(Tag.LAST_LIQUIDITY_IND) == ADDED_LIQUIDITY ? Liquidity.Maker : Liquidity.Taker;
+            return report.character(Tag.LAST_LIQUIDITY_IND) == ADDED_LIQUIDITY ? Liquidity.Maker : Liquidity.Taker;
         }
         try {
             return Liquidity.valueOf(report.text(Tag.TEXT));

@@ -15,6 +15,8 @@ import org.agrona.collections.Int2IntHashMap;
 public final class FixMessage {
     private static final int TAGS = 1024;
     private static final int MAX_IDENTIFIER_BYTES = 64;
+    private static final int MAX_TAG_DIGITS = 9;
+    private static final long SEPARATORS = 0x0101_0101_0101_0101L;
     private static final int SECOND_BYTES = "20270104-15:00:00".length();
 
     private final byte[] bytes;
@@ -42,18 +44,16 @@ public final class FixMessage {
         emptyTag = FixFormatException.NO_TAG;
         int at = from;
         while (at < to) {
-            int tag = 0;
-            int tagStart = at;
-            while (isDigit(bytes[at]) && at - tagStart < 9) {
-                tag = tag * 10 + bytes[at++] - '0';
-            }
-            if (at == tagStart || bytes[at] != '=' || (tagStart == from && tag != Tag.MSG_TYPE)) {
+            int tagEnd = Digits.end(bytes, at);
+            if (tagEnd == at || tagEnd - at > MAX_TAG_DIGITS || bytes[tagEnd] != '=') {
                 return false;
             }
-            int start = ++at;
-            while (bytes[at] != Fix.SEPARATOR) {
-                at++;
+            int tag = (int) Digits.read(bytes, at, tagEnd);
+            if (at == from && tag != Tag.MSG_TYPE) {
+                return false;
             }
+            int start = tagEnd + 1;
+            at = nextSeparator(at);
             if (at == start) {
                 emptyTag = tag;
             } else if (tag < TAGS) {
@@ -66,6 +66,16 @@ public final class FixMessage {
             at++;
         }
         return has(Tag.MSG_TYPE);
+    }
+
+    private int nextSeparator(int from) {
+        for (int at = from; ; at += Long.BYTES) {
+            long zeroAtOne = (long) Fix.WORDS.get(bytes, at) ^ SEPARATORS;
+            long found = (zeroAtOne - SEPARATORS) & ~zeroAtOne & (SEPARATORS << 7);
+            if (found != 0) {
+                return at + (Long.numberOfTrailingZeros(found) >>> 3);
+            }
+        }
     }
 
     /** Throws if any field has no value. Such a field otherwise counts as missing. */
@@ -156,11 +166,7 @@ public final class FixMessage {
     /** The first of two numbers joined by a hyphen. */
     public long firstOfPair(int tag) {
         int start = startOf(tag);
-        int end = start;
-        while (isDigit(bytes[end])) {
-            end++;
-        }
-        return digits(tag, start, end, false);
+        return digits(tag, start, Digits.end(bytes, start), false);
     }
 
     /** The ten hexadecimal digits that follow a last hyphen, or 0 if there are none. */
@@ -224,6 +230,20 @@ public final class FixMessage {
     }
 
     private long digits(int tag, int from, int to, boolean skipPoint) {
+        int point = Digits.end(bytes, from);
+        if (point > from && to - from <= Digits.MOST) {
+            if (point >= to) {
+                return Digits.read(bytes, from, to);
+            }
+            if (skipPoint && bytes[point] == '.' && point + 1 < to && Digits.end(bytes, point + 1) == to) {
+                return Digits.read(bytes, from, point) * Digits.tenTo(to - point - 1)
+                        + Digits.read(bytes, point + 1, to);
+            }
+        }
+        return unusualDigits(tag, from, to, skipPoint);
+    }
+
+    private long unusualDigits(int tag, int from, int to, boolean skipPoint) {
         if (from == to) {
             throw malformed(tag);
         }

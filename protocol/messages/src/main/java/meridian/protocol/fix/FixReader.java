@@ -12,7 +12,11 @@ public final class FixReader {
     private static final int ANY_VERSION_BYTES = "8=FIX".length();
     private static final int BEGIN_STRING_BYTES = "8=FIX.4.4".length();
 
-    private final byte[] bytes = new byte[4 * Fix.MAX_BODY_BYTES];
+    private static final int CAPACITY = 4 * Fix.MAX_BODY_BYTES;
+
+    /** Fields are read in whole words. */
+    private final byte[] bytes = new byte[CAPACITY + Long.BYTES];
+
     private final FixMessage message = new FixMessage(bytes);
     private final Consumer<FixMessage> handler;
     private final Consumer<String> onGarbled;
@@ -35,7 +39,7 @@ public final class FixReader {
     public void read(DirectBuffer source, int offset, int length) {
         int taken = 0;
         while (taken < length) {
-            int chunk = Math.min(length - taken, bytes.length - filled);
+            int chunk = Math.min(length - taken, CAPACITY - filled);
             source.getBytes(offset + taken, bytes, filled, chunk);
             taken += chunk;
             filled += chunk;
