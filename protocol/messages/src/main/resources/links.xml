@@ -242,5 +242,6 @@
     <field name="checksum" id="1" type="int64"/>
     <field name="number" id="2" type="int64"/>
     <field name="kind" id="3" type="uint8" description="See ArchiveAnswer. An unknown kind means that it cannot say"/>
+    <field name="maxQuestions" id="4" type="uint16" description="How many may be unanswered, if that is over 32"/>
   </sbe:message>
 </sbe:messageSchema>

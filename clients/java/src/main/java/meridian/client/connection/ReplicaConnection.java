@@ -16,7 +16,7 @@ import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
 
 /** Keeps a connection to one of a role's replicas, and moves to the next when it closes. One that falls silent or says that it is
- * unavailable is left only for one that is better, if the protocol has a way to ask. */
+ * unavailable is left only for one that is better. In FIX a silent one is left at once, and a better one is looked for if the next is silent too. */
 public abstract class ReplicaConnection implements Duty {
     /**
      * Longer than the second between FIX heartbeats, and than most attempts take. Short enough to have caught up at another
@@ -39,15 +39,15 @@ public abstract class ReplicaConnection implements Duty {
     private final ClientNetwork network;
     private final Wire wire;
     private final ServerRota rota;
+    private final boolean hasAChoice;
     private final int refusalsTolerated;
     private final ConnectionListener listener;
     private final LinkHandler handler = new Handler();
     private final Backoff backoff;
 
-    /** Null if there is no way to ask. */
     private final Search search;
 
-    /** It doubles while attempts are given up for silence, or a slow venue would never be logged on to. */
+    /** A FIX Logon is sequenced. So this doubles while those are given up for silence, or a slow venue would never be logged on to. */
     private long attemptNanos = PATIENCE_NANOS;
 
     /** Null unless the replica has said that it is unavailable. */
@@ -55,6 +55,10 @@ public abstract class ReplicaConnection implements Duty {
 
     private InetSocketAddress replica;
     private Link link;
+    /** It has left a silent replica, and has no time to wait as long for another. */
+    private boolean hurried;
+
+    private boolean opened;
     private boolean loggedIn;
     private boolean closed;
     private int refusalsLeft;
@@ -78,13 +82,12 @@ public abstract class ReplicaConnection implements Duty {
         this.wire = wire;
         this.rota = new ServerRota(replicas, sessionId);
         refusalsLeft = refusalsTolerated = 2 * replicas.size();
+        hasAChoice = replicas.size() > 1;
         this.listener = listener;
         connectAtNanos = clock.nanoTime();
         cycleAtNanos = connectAtNanos;
         backoff = new Backoff(connectAtNanos * 31 + sessionId);
-        search = wire == Wire.SOUP
-                ? new Search(network, rota, replicas.size(), backoff, this::onScoutsAnswer, handler)
-                : null;
+        search = new Search(network, wire, rota, replicas.size(), backoff, this::onScoutsAnswer, handler);
     }
 
     protected abstract void sendLogin();
@@ -106,7 +109,7 @@ public abstract class ReplicaConnection implements Duty {
     @Override
     public final int doWork(long nowNanos) {
         // If this process has not been listening, the silence says nothing about the replica.
-        if (nowNanos - cycleAtNanos > patienceNanos() / 2) {
+        if (nowNanos - cycleAtNanos > Math.max(patienceNanos() / 2, SILENCE_PER_STALL_NANOS)) {
             heardAtNanos += nowNanos - cycleAtNanos - SILENCE_PER_STALL_NANOS;
         }
         cycleAtNanos = nowNanos;
@@ -114,16 +117,16 @@ public abstract class ReplicaConnection implements Duty {
             return closed || nowNanos - connectAtNanos < 0 ? 0 : connect(nowNanos);
         }
         // A handshake has a deadline of its own, and a search goes on beside it. A new one would only add to its queue.
-        boolean keepsHandshake = search != null && network.isEncrypted() && !link.isOpen();
+        boolean isSoup = wire == Wire.SOUP;
+        boolean keepsHandshake = isSoup && network.isEncrypted() && !opened;
         if (!keepsHandshake
-                && nowNanos - heardAtNanos > (search != null ? DEAD_NANOS : loggedIn ? PATIENCE_NANOS : attemptNanos)) {
+                && nowNanos - heardAtNanos > (isSoup ? DEAD_NANOS : loggedIn ? PATIENCE_NANOS : attemptNanos)) {
             attemptNanos = loggedIn ? attemptNanos : Math.min(2 * attemptNanos, DEAD_NANOS);
+            hurried = attemptNanos <= 2 * PATIENCE_NANOS;
             moveOn(SILENT);
             return 1;
         }
-        if (search != null) {
-            reviewSearch(nowNanos);
-        }
+        reviewSearch(nowNanos);
         if (loggedIn && nowNanos - sentAtNanos > HEARTBEAT_NANOS) {
             sendHeartbeat();
         }
@@ -174,6 +177,7 @@ public abstract class ReplicaConnection implements Duty {
     protected final void onLoggedIn() {
         refusalsLeft = refusalsTolerated;
         loggedIn = true;
+        hurried = false;
         rota.succeeded();
         backoff.reset();
         attemptNanos = PATIENCE_NANOS;
@@ -198,9 +202,15 @@ public abstract class ReplicaConnection implements Duty {
         }
     }
 
-    /** Over SoupBinTCP a front end speaks four times a second. */
+    /** Over SoupBinTCP a front end speaks four times a second. A machine accepts connections at once, however busy its front end is. */
     private long patienceNanos() {
-        return search != null && loggedIn ? OrderEntry.PATIENCE_NANOS : PATIENCE_NANOS;
+        if (loggedIn) {
+            return wire == Wire.SOUP ? OrderEntry.PATIENCE_NANOS : PATIENCE_NANOS;
+        }
+        boolean isUnreached = link != null && !opened && !(network.isEncrypted() && link.isHandshaking());
+        return hasAChoice && (isUnreached || (hurried && wire != Wire.SOUP))
+                ? Search.HEAD_START_NANOS
+                : wire == Wire.SOUP ? PATIENCE_NANOS : attemptNanos;
     }
 
     private void reviewSearch(long nowNanos) {
@@ -222,13 +232,14 @@ public abstract class ReplicaConnection implements Duty {
         }
         String reason = silent ? SILENT : unavailable.text();
         InetSocketAddress left = replica;
+        hurried = false;
         disconnect();
         replica = other;
-        link = scout;
         heardAtNanos = cycleAtNanos;
-        handler.onOpen(link);
+        link = wire == Wire.SOUP ? scout : network.connect(other, wire, handler);
+        handler.onOpen(scout);
         listener.onDisconnected(left, reason);
-        return true;
+        return wire == Wire.SOUP;
     }
 
     private int connect(long nowNanos) {
@@ -240,11 +251,9 @@ public abstract class ReplicaConnection implements Duty {
     }
 
     private void disconnect() {
-        loggedIn = false;
+        loggedIn = opened = false;
         unavailable = null;
-        if (search != null) {
-            search.stop();
-        }
+        search.stop();
         if (link != null) {
             link.close();
             link = null;
@@ -253,11 +262,12 @@ public abstract class ReplicaConnection implements Duty {
 
     private final class Handler implements LinkHandler {
         @Override
-        public void onOpen(Link opened) {
-            if (opened == link) {
+        public void onOpen(Link made) {
+            if (made == link) {
+                opened = true;
                 heardAtNanos = cycleAtNanos;
                 sendLogin();
-                opened.flush();
+                made.flush();
             }
         }
 

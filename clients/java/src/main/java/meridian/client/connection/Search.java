@@ -12,8 +12,6 @@ import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
-import meridian.protocol.soup.Notice;
-import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 
 /**
@@ -21,10 +19,9 @@ import org.agrona.DirectBuffer;
  * place of a login, and is told whether that front end is available.
  */
 final class Search {
-    private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
 
     /** The next front end is then asked as well. The first is still waited for, since it may only be busy. */
-    private static final long HEAD_START_NANOS = MILLISECONDS.toNanos(250);
+    static final long HEAD_START_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long GIVE_UP_NANOS = SECONDS.toNanos(5);
 
@@ -34,6 +31,7 @@ final class Search {
     }
 
     private final ClientNetwork network;
+    private final Wire wire;
     private final ServerRota rota;
     private final int frontEnds;
     private final Backoff backoff;
@@ -47,12 +45,14 @@ final class Search {
 
     Search(
             ClientNetwork network,
+            Wire wire,
             ServerRota rota,
             int frontEnds,
             Backoff backoff,
             Finder finder,
             LinkHandler successor) {
         this.network = network;
+        this.wire = wire;
         this.rota = rota;
         this.frontEnds = frontEnds;
         this.backoff = backoff;
@@ -109,13 +109,14 @@ final class Search {
     private final class Scout implements LinkHandler {
         final InetSocketAddress at;
         final Link link;
+        final Probe probe = Probe.of(wire, this::onAnswer);
         long sentAtNanos;
         boolean taken;
 
         Scout(InetSocketAddress at, long nowNanos) {
             this.at = at;
             sentAtNanos = nowNanos;
-            link = network.connect(at, Wire.SOUP, this);
+            link = network.connect(at, wire, this);
         }
 
         void dismiss() {
@@ -125,7 +126,7 @@ final class Search {
 
         @Override
         public void onOpen(Link opened) {
-            opened.send(HEARTBEAT, 0, HEARTBEAT.capacity());
+            probe.ask(opened);
             opened.flush();
         }
 
@@ -133,11 +134,15 @@ final class Search {
         public void onFrame(Link from, DirectBuffer packet, int offset, int length) {
             if (taken) {
                 successor.onFrame(from, packet, offset, length);
-            } else if (length > 0 && packet.getByte(offset) == Soup.DEBUG && scouts.remove(this)) {
-                Notice.Code code = Notice.decode(packet, offset, length).code();
-                boolean available = code == Notice.Code.AVAILABLE;
+            } else {
+                probe.read(packet, offset, length);
+            }
+        }
+
+        private void onAnswer(Probe.Answer answer) {
+            if (scouts.remove(this)) {
                 taken = true; // Already, in case the finder's listener throws.
-                if (!(available || code == Notice.Code.UNAVAILABLE) || !finder.onAnswer(at, link, available)) {
+                if (answer == Probe.Answer.OTHER || !finder.onAnswer(at, link, answer == Probe.Answer.AVAILABLE)) {
                     link.close();
                 }
             }

@@ -72,7 +72,11 @@ final class ArchiveAnswer {
     ArchiveAnswer begin(byte kind, long number, ArchiveQuestion question) {
         this.kind = kind;
         checksum = headerSum(kind, number, question);
-        messages.begin(reply, frame, 0).checksum(checksum).number(number).kind(kind);
+        messages.begin(reply, frame, 0)
+                .checksum(checksum)
+                .number(number)
+                .kind(kind)
+                .maxQuestions(ArchiveServer.MAX_QUESTIONS);
         length = HEADER_BYTES;
         return this;
     }
@@ -107,7 +111,6 @@ final class ArchiveAnswer {
 
     void sendTo(Link link) {
         link.send(frame, 0, length);
-        link.flush();
     }
 
     private static long headerSum(byte kind, long number, ArchiveQuestion question) {

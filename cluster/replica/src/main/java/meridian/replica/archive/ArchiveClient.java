@@ -20,7 +20,8 @@ import org.agrona.DirectBuffer;
  * said so. One that is out of reach may have it, however long it has been away.
  */
 public final class ArchiveClient implements AutoCloseable {
-    static final int MAX_IN_FLIGHT = 32;
+    /** An archive that does not say how many unanswered questions it takes hangs up beyond these. */
+    private static final int LEAST_QUESTIONS = 32;
 
     private static final int MAX_WAITING = 1 << 17;
     /** A search may take any time, but one that opens no chunk for this long has a stuck disk. */
@@ -73,8 +74,13 @@ public final class ArchiveClient implements AutoCloseable {
             snapshotters[i].upkeep(nowNanos);
         }
         int work = 0;
-        for (int left = Math.min(waiting.size(), MAX_IN_FLIGHT); left > 0 && !closed && dispatch(nowNanos); left--) {
+        for (int left = Math.min(waiting.size(), ArchiveServer.MAX_QUESTIONS);
+                left > 0 && !closed && dispatch(nowNanos);
+                left--) {
             work++;
+        }
+        for (int i = 0; i < snapshotters.length && work > 0; i++) {
+            snapshotters[i].flush();
         }
         return work;
     }
@@ -93,7 +99,7 @@ public final class ArchiveClient implements AutoCloseable {
             Snapshotter snapshotter = snapshotters[(read.first + read.asked) % snapshotters.length];
             if (!snapshotter.answering) {
                 read.uncertain = true;
-            } else if (snapshotter.inFlight.size() == MAX_IN_FLIGHT) {
+            } else if (snapshotter.inFlight.size() >= snapshotter.maxQuestions) {
                 return false;
             } else {
                 snapshotter.ask(waiting.remove(), nowNanos);
@@ -143,6 +149,7 @@ public final class ArchiveClient implements AutoCloseable {
         /** A frozen process still accepts connections, so only a frame shows that it is there. */
         private boolean answering;
 
+        private int maxQuestions;
         private long chunksOpened;
         private long owingSinceNanos;
 
@@ -166,6 +173,12 @@ public final class ArchiveClient implements AutoCloseable {
             read.question.sendTo(messages, link());
         }
 
+        void flush() {
+            if (answering) {
+                link().flush();
+            }
+        }
+
         @Override
         protected void opened(long nowNanos) {}
 
@@ -179,9 +192,8 @@ public final class ArchiveClient implements AutoCloseable {
                 close();
                 return;
             }
-            if (!answering) {
-                answering = true;
-            }
+            answering = true;
+            maxQuestions = Math.max(LEAST_QUESTIONS, reply.maxQuestions());
             byte kind = (byte) reply.kind();
             long number = reply.number();
             if (kind == ArchiveAnswer.HEARTBEAT) {

@@ -28,7 +28,7 @@ record ArchiveQuestion(long stream, long fromNumber, int limit, long producedBy)
                 .fromNumber(fromNumber)
                 .producedBy(producedBy)
                 .maxMessages(limit);
-        messages.sendAndFlush(link);
+        messages.send(link);
     }
 
     private long checksum() {

@@ -19,6 +19,9 @@ import org.agrona.DirectBuffer;
 
 /** Answers {@link ArchiveClient}s. A link's questions are searched for one after another, so its answers keep their order. */
 final class ArchiveServer implements Duty, LinkHandler {
+    /** Unanswered on one link. When a zone is lost, tens of thousands of sessions each need one within a second. */
+    static final int MAX_QUESTIONS = 512;
+
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
@@ -74,6 +77,7 @@ final class ArchiveServer implements Duty, LinkHandler {
                             .begin(ArchiveAnswer.HEARTBEAT, client.opened, ArchiveAnswer.NO_QUESTION)
                             .sendTo(client.link);
                 }
+                client.link.flush();
             }
         }
         return work;
@@ -110,7 +114,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Client client = (Client) link.attachment();
         ArchiveQuestion question = ArchiveQuestion.read(frames, frame, offset, length);
-        if (question == null || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
+        if (question == null || client.unanswered++ >= MAX_QUESTIONS) {
             link.close();
         } else {
             client.questions.add(question);

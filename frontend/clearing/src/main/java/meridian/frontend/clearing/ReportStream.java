@@ -7,9 +7,7 @@ import java.util.function.LongSupplier;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.protocol.ClearingStream;
-import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
-import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
 import org.agrona.DirectBuffer;
 
@@ -26,7 +24,6 @@ final class ReportStream {
     private static final long RESERVATION_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int MESSAGES_PER_TURN = 1_024;
-    private static final String BEFORE_RESET = "RESET";
 
     private final FixConnection connection;
     private final Clearing clearing;
@@ -37,8 +34,8 @@ final class ReportStream {
     /** How far the engine's messages have been acted on. */
     private final LongSupplier actedOn;
 
-    private final FixWriter writer;
-    private final ReportWriter reports;
+    private final SessionWriter writer;
+    private final NumberReset reset;
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
     private final Repeats repeats = new Repeats();
 
@@ -58,32 +55,15 @@ final class ReportStream {
     private long token = NO_TOKEN;
     private long reservedAtNanos;
 
-    /** An engine rejects what is far from its own time, so SendingTime is set at the Logon and then cannot jump. */
-    private long venueMinusLocalNanos;
-
     /** 0 until the first message has gone out. */
     private long highestSent;
 
     private long resendThrough;
-    private boolean hasSentReports;
-    private int answersSent;
+
     private boolean loggedOnInEarlierEra;
 
     /** The MsgSeqNum for which the Logon was answered in the earlier era, until the engine has borne that out. */
     private long presumed;
-
-    /** The next MsgSeqNum for a message that leads up to a reset. */
-    private long spare = Era.LAST_MSG_SEQ_NUM + 1;
-
-    private Reset reset = Reset.NOT_DUE;
-
-    /** The firm must have read all of an era before its numbers are reset, since it cannot ask for them afterwards. */
-    private enum Reset {
-        NOT_DUE,
-        FIRM_TESTED,
-        FIRM_READY,
-        DONE
-    }
 
     ReportStream(
             FixConnection connection,
@@ -98,8 +78,8 @@ final class ReportStream {
         this.logon = logon;
         this.inbound = inbound;
         this.actedOn = actedOn;
-        writer = connection.newWriter();
-        reports = new ReportWriter(clearing);
+        writer = new SessionWriter(connection, clearing);
+        reset = new NumberReset(writer);
         reservedAtNanos = clearing.clock().nanoTime() - RESERVATION_SPACING_NANOS;
         waiting.add(SessionMessage.logon(logon.heartbeatSeconds(), logon.resets()));
         engine.connections.add(this);
@@ -128,19 +108,12 @@ final class ReportStream {
         return cursor.isBehind() ? 0 : highestSent - era.base();
     }
 
-    /** How many of this connection's requests have been answered since the last call. */
-    int takeAnswersSent() {
-        int answers = answersSent;
-        answersSent = 0;
-        return answers;
-    }
-
-    boolean hasSentReports() {
-        return hasSentReports;
+    SessionWriter writer() {
+        return writer;
     }
 
     boolean hasResetNumbers() {
-        return reset == Reset.DONE;
+        return reset.isDone();
     }
 
     /** New reports wait until the range has been sent again, so the client need not buffer them. 0 means no end. */
@@ -152,7 +125,7 @@ final class ReportStream {
         if (firstMsgSeqNum < presumed) {
             connection.refuse("your numbers have been reset since your last Logon here: log on again");
         } else if (firstMsgSeqNum == 1 && era.base() > 0) {
-            sendGapFill(1, 2, true); // It was the Logon that reset the numbers.
+            writer.sendGapFill(1, 2, true); // It was the Logon that reset the numbers.
             if (lastMsgSeqNum != 1) {
                 resend(2, lastMsgSeqNum);
             }
@@ -165,17 +138,14 @@ final class ReportStream {
             resendThrough = Math.max(resendThrough, end);
             presumed = 0;
             connection.serveSoon();
-        } else if (highestSent == era.last() && firstMsgSeqNum < spare) {
-            sendGapFill(firstMsgSeqNum, spare, true);
-            reset = Reset.NOT_DUE;
+        } else if (highestSent == era.last()) {
+            reset.resendSpareNumbers(firstMsgSeqNum);
         }
     }
 
     void onHeartbeat(String testRequestId) {
-        if (reset == Reset.FIRM_TESTED && testRequestId.equals(BEFORE_RESET)) {
-            reset = Reset.FIRM_READY;
-            connection.serveSoon();
-        }
+        reset.onHeartbeat(testRequestId);
+        connection.serveSoon();
     }
 
     void onLogonTooLow(long expectedMsgSeqNum) {
@@ -289,13 +259,12 @@ final class ReportStream {
         if (claimed != 0 && !resumption.onExpects(era, claimed)) {
             return;
         }
-        venueMinusLocalNanos =
-                logon.answerTimeNanos(answer.timeNanos()) - clearing.clock().nanoTime();
-        if (loggedOnInEarlierEra) {
-            presumed = expected;
-            spare = Math.max(spare, expected);
-        }
-        sendSessionMessage(loggedOnInEarlierEra ? spare++ : resumption.msgSeqNumOfAnswer(number - era.base(), noted));
+        writer.setTime(logon.answerTimeNanos(answer.timeNanos()));
+        presumed = loggedOnInEarlierEra ? expected : 0;
+        sendSessionMessage(
+                loggedOnInEarlierEra
+                        ? reset.takeSpareNumber(expected)
+                        : resumption.msgSeqNumOfAnswer(number - era.base(), noted));
         highestSent = Math.min(number, era.last());
         cursor = new Cursor(connection, engine.stream(), highestSent + 1);
         originals = new Cursor(connection, engine.stream(), number);
@@ -339,7 +308,7 @@ final class ReportStream {
         ExpiredNumbers.Finding finding = expired.lookInto(first, cursor.oldestRetained(), nowNanos);
         if (finding == ExpiredNumbers.Finding.NO_REPORT) {
             long last = Math.min(cursor.oldestRetained() - 1, resendThrough);
-            sendGapFill(first - era.base(), last + 1 - era.base(), true);
+            writer.sendGapFill(first - era.base(), last + 1 - era.base(), true);
             onSent(last);
         }
         return finding != ExpiredNumbers.Finding.MAYBE_A_REPORT;
@@ -349,24 +318,16 @@ final class ReportStream {
         if (cursor.next() <= era.last()) {
             return true;
         }
-        if (reset == Reset.FIRM_READY) {
-            reset = Reset.DONE;
+        if (reset.resetIfReady(logon)) {
             era = era.next();
-            spare = Era.LAST_MSG_SEQ_NUM + 1;
             loggedOnInEarlierEra = false;
             presumed = 0;
-            SessionMessage.logon(logon.heartbeatSeconds(), true)
-                    .body()
-                    .accept(writer.begin(Fix.LOGON, 1, sendingNanos()));
-            connection.send(writer);
             inbound.onReset();
             return true;
         }
-        if (reset != Reset.FIRM_TESTED) {
-            reset = Reset.FIRM_TESTED;
+        if (!reset.awaitsFirm()) {
             askForMissedBeforeReset();
-            connection.send(
-                    writer.begin(Fix.TEST_REQUEST, spare++, sendingNanos()).text(Tag.TEST_REQ_ID, BEFORE_RESET));
+            reset.testFirm();
         }
         return false;
     }
@@ -375,8 +336,7 @@ final class ReportStream {
     private void askForMissedBeforeReset() {
         if (waiting.remove(askForMissed)) {
             waiting.add(SessionMessage.heartbeat());
-            askForMissed.body().accept(writer.begin(Fix.RESEND_REQUEST, spare++, sendingNanos()));
-            connection.send(writer);
+            writer.send(askForMissed, reset.takeSpareNumber(0));
         }
     }
 
@@ -421,39 +381,11 @@ final class ReportStream {
     }
 
     private boolean sendReport(long number, boolean isRepeat, DirectBuffer report, int offset) {
-        if (!reports.load(report, offset)) {
-            return false;
-        }
-        long nowNanos = sendingNanos();
-        reports.begin(writer, number - era.base(), nowNanos);
-        if (number <= highestSent) {
-            // Engines log out if the original time is the later one.
-            markAsResent(Math.min(Envelope.timeNanos(report, offset), nowNanos));
-        }
-        if (isRepeat) {
-            writer.character(Tag.POSS_RESEND, 'Y');
-        }
-        connection.send(reports.writeBody(writer));
-        hasSentReports = true;
-        answersSent += number > highestSent && !isRepeat && reports.isAnswer() ? 1 : 0;
-        return true;
+        return writer.sendReport(report, offset, number - era.base(), number <= highestSent, isRepeat);
     }
 
     private void sendGapFill(long number) {
-        sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
-    }
-
-    private void sendGapFill(long msgSeqNum, long nextMsgSeqNum, boolean again) {
-        long nowNanos = sendingNanos();
-        writer.begin(Fix.SEQUENCE_RESET, msgSeqNum, nowNanos);
-        if (again) {
-            markAsResent(nowNanos);
-        }
-        connection.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, nextMsgSeqNum));
-    }
-
-    private void markAsResent(long firstSentNanos) {
-        writer.character(Tag.POSS_DUP_FLAG, 'Y').time(Tag.ORIG_SENDING_TIME, firstSentNanos);
+        writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
     }
 
     private boolean isOurs(DirectBuffer message, int offset) {
@@ -475,14 +407,9 @@ final class ReportStream {
     private void sendSessionMessage(long msgSeqNum) {
         SessionMessage message = waiting.remove();
         token = NO_TOKEN;
-        message.body().accept(writer.begin(message.type(), msgSeqNum, sendingNanos()));
-        connection.send(writer);
+        writer.send(message, msgSeqNum);
         if (message.type() == Fix.LOGOUT) {
             connection.leave();
         }
-    }
-
-    private long sendingNanos() {
-        return clearing.clock().nanoTime() + venueMinusLocalNanos;
     }
 }

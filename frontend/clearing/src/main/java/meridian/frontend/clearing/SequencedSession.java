@@ -75,7 +75,7 @@ abstract class SequencedSession implements FixSession {
 
     @Override
     public boolean mustBeHeardOut() {
-        return !logon.lifelong() && reports.hasSentReports();
+        return !logon.lifelong() && reports.writer().hasSentReports();
     }
 
     @Override

@@ -111,7 +111,7 @@ final class TradingSession extends SequencedSession {
             reports.enqueue(waiting.remove().message());
         }
         int work = super.serve(nowNanos);
-        orders.onReported(reports.takeAnswersSent());
+        orders.onReported(reports.writer().takeAnswersSent());
         return isLoggedOn() && connection.isServed() ? work + orders.poll(reports.logonNumber(), this, nowNanos) : work;
     }
 

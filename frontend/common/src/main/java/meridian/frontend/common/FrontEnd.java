@@ -34,7 +34,7 @@ public abstract class FrontEnd implements Duty {
     private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
 
     /** So that a cycle ends however much there is to do. */
-    private static final int MOST_TURNS_PER_CYCLE = 8;
+    private static final int MOST_TURNS_PER_CYCLE = 32;
 
     final ClientPort port;
     final Connections connections;

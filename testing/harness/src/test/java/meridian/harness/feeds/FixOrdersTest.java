@@ -392,6 +392,43 @@ class FixOrdersTest {
         }
     }
 
+    @Test
+    void anEngineIsToldOfEachOrderThatIsShed() throws Exception {
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=H|11=none|55=ETH-USD|54=1");
+            alice.expect("150=I");
+            List<String> sequencers = cluster.config().nodes(NodeRole.SEQUENCER).stream()
+                    .map(NodeConfig::name)
+                    .toList();
+            sequencers.forEach(name -> cluster.process(name).pause());
+            int sent = 0;
+            try {
+                // More than a desk has credits for. The rest are shed when they have waited for a second.
+                while (sent < 3_000) {
+                    alice.send("35=D|11=" + sent++ + BUY + "|59=3");
+                }
+                Thread.sleep(1_200);
+            } finally {
+                sequencers.forEach(name -> cluster.process(name).resume());
+            }
+            int shed = 0;
+            for (int answered = 0; answered < sent; ) {
+                Map<Integer, String> report = nextReport(alice);
+                if (!report.get(150).equals("4")) {
+                    assertThat(report).containsEntry(11, Integer.toString(answered++));
+                }
+                if ("Overloaded".equals(report.get(58))) {
+                    assertThat(report)
+                            .containsAllEntriesOf(
+                                    TradersEngine.parse("35=8|37=NONE|150=8|39=8|103=99|55=ETH-USD|54=1"));
+                    shed++;
+                }
+            }
+            assertThat(shed).isPositive();
+        }
+        cluster.awaitReady(PATIENCE);
+    }
+
     /** Checks that each order has had one answer, in order, and one end. Returns how many were filled. */
     private static long filled(StockTrader trader, int sent) {
         trader.send("35=q|11=end|530=7");

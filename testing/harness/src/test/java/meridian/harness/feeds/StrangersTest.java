@@ -36,7 +36,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What somebody without a password, or with a single one, can take from the others. Callers have addresses of their own here. */
 class StrangersTest {
@@ -167,7 +166,6 @@ class StrangersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K33: a starved thread takes a crowd in too slowly", withExceptions = AssertionError.class)
     void andFromOneThatMakesTen() {
         assertThat(millisToServeACrowd(100)).isLessThan(MILLIS_LEFT_AFTER_A_FREEZE);
     }
