@@ -1,6 +1,6 @@
 # K33: `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
 
@@ -18,7 +18,7 @@ Those of [F11](F11-a-mass-move-was-late.md) and [F14](F14-a-move-waited-for-hist
 
 ## Fix
 
-Theirs. Besides, a thread whose cycles are long has up to eight turns in each. A stall counts for 150 ms of silence, as it does for traders. A front end that has been silent for 1,050 ms is left for any that answers.
+Theirs. Besides, a thread whose cycles are long has up to 32 turns in each. With eight, one that made ten cycles a second took only 4,000 logins a second, and `StrangersTest.andFromOneThatMakesTen` failed. A stall counts for 150 ms of silence, as it does for traders. A front end that has been silent for 1,050 ms is left for any that answers.
 
 ## Test
 
@@ -39,8 +39,4 @@ At e0f8ffac it ran once on 32 processors with nothing else to do, and passed.
 
 ## Cost
 
-Live feeds can wait behind eight turns of other subscribers, where it was one, while a thread is busy. A subscriber may leave a frozen front end for one that has nothing to give either.
-
-## Still open
-
-When 5,000 subscribers lose their front end at once and the next one is short of processors, some are over 2 s behind, though nothing that they get is wrong: `StrangersTest.andFromOneThatMakesTen`.
+Live feeds can wait behind 32 turns of other subscribers, where it was one, while a thread is busy. A subscriber may leave a frozen front end for one that has nothing to give either.
