@@ -74,9 +74,14 @@ public final class FixLoad {
                 engine.out.flush();
             }
         }
-        if (!answered.await(60, TimeUnit.SECONDS)) {
+        if (!answered.await(20, TimeUnit.SECONDS)) {
             throw new IllegalStateException(answered.getCount() + " have no answer: " + ANSWERS);
         }
+        System.out.print("longest by second:");
+        for (int from = 0; from < waits.length; from += rate) {
+            System.out.print(" " + Arrays.stream(waits, from, from + rate).max().orElseThrow() / 1_000_000);
+        }
+        System.out.println();
         Arrays.sort(waits);
         System.out.printf("%d sessions, %d a second: median %.1f ms, p99 %.1f ms, longest %.0f ms; %s%n", engines.size(), rate,
                 waits[waits.length / 2] / 1e6, waits[waits.length / 100 * 99] / 1e6, waits[waits.length - 1] / 1e6, ANSWERS);
