@@ -21,6 +21,7 @@ import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,7 +82,11 @@ class ReleaseUpgradeTest {
             assertThat(Long.valueOf(summary.substring(0, summary.indexOf(' '))))
                     .isLessThanOrEqualTo(LONGEST_WAIT_MILLIS);
         }
-        meridian("reconcile");
+        onNewerRelease("reconcile");
+        if (version > KnownVersions.ALL.newest()) {
+            assertThat(Shell.on(directory, "reconcile").output())
+                    .contains(version + " is final, and this release lacks it");
+        }
         expectNoDispute();
     }
 
@@ -242,11 +247,13 @@ class ReleaseUpgradeTest {
         cluster.start(leader);
     }
 
-    /** Only the newer release can replay all of it. */
     private void expectAgreement() throws IOException {
-        String command = "hashes --replay";
-        assertThat(newerHome == null ? Shell.succeed(cluster.directory(), command) : outside.run(newerHome, command))
-                .contains("all that answered agree");
+        assertThat(onNewerRelease("hashes --replay")).contains("all that answered agree");
+    }
+
+    /** Only the newer release can replay all of it. */
+    private String onNewerRelease(String command) throws IOException {
+        return newerHome == null ? Shell.succeed(cluster.directory(), command) : outside.run(newerHome, command);
     }
 
     private Shell.Result activate() {

@@ -34,6 +34,7 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.links.Feed;
+import meridian.protocol.version.KnownVersions;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.poison.Votes;
 import meridian.replica.snapshot.SavedState;
@@ -107,6 +108,7 @@ public final class Past implements AutoCloseable {
         if (answers.isEmpty()) {
             throw new OperatorException("no relay answers");
         }
+        answers.forEach(Past::requireItsVersion);
         return Stream.of("timeline_current", "stream_trusted")
                 .map(gauge -> answers.stream()
                         .filter(status -> status.number(gauge) == 1)
@@ -114,6 +116,15 @@ public final class Past implements AutoCloseable {
                 .filter(relays -> !relays.isEmpty())
                 .findFirst()
                 .orElseThrow(() -> new OperatorException("no relay answers " + VOUCHED_FOR));
+    }
+
+    /** Its link would be refused, which would look as if it lacked the records. */
+    private static void requireItsVersion(NodeStatus relay) {
+        long version = relay.number("format_version");
+        if (version > KnownVersions.ALL.newest()) {
+            throw new OperatorException("cluster version " + version
+                    + " is final, and this release lacks it; use the release that the nodes run");
+        }
     }
 
     public void read(long from, long to, RecordHandler handler) {
