@@ -90,7 +90,9 @@ class MissedRollbackTest {
             Shell.succeed(cluster.directory(), "snapshot");
             Stream.of("matching-1", "risk-1", "risk-2")
                     .forEach(name -> cluster.process(name).kill());
-            Files.createDirectories(snapshot(cluster, "matching-1", reserve).getParent());
+            Path snapshots = snapshot(cluster, "matching-1", reserve).getParent();
+            Directories.delete(snapshots); // It may just have copied the one from after the rollback.
+            Files.createDirectories(snapshots);
             Files.write(snapshot(cluster, "matching-1", reserve), underNewerRules);
 
             cluster.start("matching-1", Distribution.previous());
