@@ -28,6 +28,7 @@ public final class LocalProcess {
     private final JvmKind kind;
     private volatile LastStart lastStart;
     private volatile Process child;
+    private volatile long stoppedPid;
 
     LocalProcess(Path clusterDirectory, String name, List<String> identifyingArguments, JvmKind kind) {
         this.kind = kind;
@@ -109,13 +110,21 @@ public final class LocalProcess {
 
     /** SIGTERM, and SIGKILL if that is not enough. Returns once it is gone. */
     public void stop() {
-        handle().ifPresent(ProcessHandle::destroy);
+        handle().ifPresent(handle -> {
+            stoppedPid = handle.pid();
+            handle.destroy();
+        });
         try {
             resume();
             awaitExit();
         } catch (OperatorException stuck) {
             kill();
         }
+    }
+
+    /** Whether this is the process that {@link #stop} last ended. */
+    public boolean wasStopped(ProcessHandle process) {
+        return process.pid() == stoppedPid;
     }
 
     /** SIGSTOP. Returns once it has taken effect, which waits for the main thread to get a processor. */

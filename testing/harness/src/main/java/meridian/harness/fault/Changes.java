@@ -119,7 +119,6 @@ final class Changes {
         try {
             long beganNanos = RunClock.now();
             List<NodeConfig> nodes = testbed.enabled();
-            nodes.forEach(testbed::doom);
             turnBeganNanos = beganNanos;
             if (testbed.isLocal()) {
                 rollLocally(targetOf(fault, nodes.get(0)));

@@ -151,7 +151,7 @@ public final class Monitor implements AutoCloseable {
         for (NodeConfig node : testbed.cluster().config().nodes()) {
             ProcessHandle process = testbed.process(node).orElse(null);
             ProcessHandle before = lastSeen.put(node, process);
-            if (before != null && !before.equals(process) && !testbed.isDoomed(before)) {
+            if (before != null && !before.equals(process) && !testbed.isDoomed(node, before)) {
                 testbed.violation(
                         Findings.Kind.PROCESS_ENDED,
                         node.name() + " ended by itself; its log ends:\n"

@@ -82,8 +82,8 @@ public final class Testbed {
         process(node).ifPresent(process -> doomedPids.add(process.pid()));
     }
 
-    boolean isDoomed(ProcessHandle process) {
-        return doomedPids.contains(process.pid());
+    boolean isDoomed(NodeConfig node, ProcessHandle process) {
+        return doomedPids.contains(process.pid()) || local.process(node.name()).wasStopped(process);
     }
 
     /** The nodes that no fault is holding down. */
