@@ -42,18 +42,29 @@ public final class Balances extends AccountTable {
         return asked.find(account, asset).unheld();
     }
 
+    /** What is {@link #unheld} of the margin asset. It is quicker if that is in the likely row, which may be any number. */
+    public long cash(int account, int likelyRow) {
+        asked.pickUp(
+                asked.isAt(likelyRow, account, Assets.MARGIN_ASSET) ? likelyRow : marginRow(account),
+                account,
+                Assets.MARGIN_ASSET);
+        return asked.unheld();
+    }
+
     /** Returns the new balance. */
     public long credit(Account account, int asset, long amount) {
         if (asset == Assets.MARGIN_ASSET) {
-            noteChange(account, 0);
+            changed.add(account);
+            touchedAccounts.add(account.id());
         }
         asked.find(account.id(), asset);
         return creditAsked(account, asset, amount);
     }
 
-    /** Credits what an order on this side of a spot book would hold. The caller has noted the change. */
+    /** Credits what an order on this side of a spot book would hold. The caller has noted the order. */
     long creditHeld(Account account, BookSide spot, long amount) {
         asked.findHeld(account, spot);
+        touchedAccounts.addIf(oneIfZero(spot.heldAsset() ^ Assets.MARGIN_ASSET), account.id(), 0, asked.row());
         return creditAsked(account, spot.heldAsset(), amount);
     }
 
@@ -73,10 +84,15 @@ public final class Balances extends AccountTable {
         return after;
     }
 
-    /** For any account whose equity or margin may be about to change. */
-    void noteChange(Account account, int perpetual) {
+    /** For an account whose order is in hand. One that holds another asset than cash matters to its margin only by being its first. */
+    void noteOrder(Account account, BookSide side, int holding) {
         changed.add(account);
-        touchedAccounts.add(account.id(), perpetual);
+        int matters = oneIfZero(side.heldAsset() ^ Assets.MARGIN_ASSET) | oneIfZero(account.openOrders());
+        touchedAccounts.addIf(matters, account.id(), side.instrument.id() * side.instrument.perpetualBit(), holding);
+    }
+
+    static int oneIfZero(int notNegative) {
+        return (notNegative - 1) >>> (Integer.SIZE - 1);
     }
 
     /** The row of the position that an order on this side counts in, or for spot of the balance that it holds some of, or else {@link #NONE}. */
@@ -101,7 +117,7 @@ public final class Balances extends AccountTable {
     }
 
     /** Likewise. */
-    public int marginRow(int account) {
+    int marginRow(int account) {
         int row = marginRows.getInt(account);
         return row != NONE ? row : locate(account, Assets.MARGIN_ASSET);
     }

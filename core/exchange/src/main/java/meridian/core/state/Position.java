@@ -21,6 +21,14 @@ public final class Position extends AccountCursor {
         super(table, WIDTH);
     }
 
+    /** It is quicker if the position is in the likely row, which may be any number. */
+    public void find(int account, int instrument, int likelyRow) {
+        pickUp(
+                isAt(likelyRow, account, instrument) ? likelyRow : table.locate(account, instrument),
+                account,
+                instrument);
+    }
+
     public Position find(int account, int instrument) {
         moveTo(table.locate(account, instrument), account, instrument, WIDTH);
         return this;

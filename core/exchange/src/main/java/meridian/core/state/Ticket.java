@@ -87,7 +87,7 @@ public final class Ticket {
         } else {
             held.pickUp(holding, account.id(), side.heldAsset());
         }
-        state.balances.noteChange(account, instrument.id() * instrument.perpetualBit());
+        state.balances.noteOrder(account, side, holding);
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
@@ -149,6 +149,7 @@ public final class Ticket {
             position.removeIfFlat(account, side);
         } else {
             held.removeIfEmpty(account);
+            state.touched.addIf(Balances.oneIfZero(account.openOrders()), account.id(), 0, 0);
         }
     }
 

@@ -11,14 +11,24 @@ public final class TouchedAccounts {
     /** Their rows are then still in the nearest caches, even if the follower is far behind. */
     private static final int BATCH = 64;
 
-    private int[] ring = new int[1];
+    private long[] ring = new long[1];
     private long count;
     private long tellAt = Long.MAX_VALUE;
     private Runnable follower;
 
-    /** @param perpetual 0 if no position has changed */
-    public void add(int account, int perpetual) {
-        ring[(int) count++ & (ring.length - 1)] = AccountTable.key(account, perpetual);
+    /** For a change to no position. */
+    public void add(int account) {
+        addIf(1, account, 0, 0);
+    }
+
+    /**
+     * @param wanted 1 or 0, since a branch would be a coin toss
+     * @param likelyRow of the position, or if the perpetual is 0 of the account's cash
+     */
+    void addIf(int wanted, int account, int perpetual, int likelyRow) {
+        ring[(int) count & (ring.length - 1)] =
+                ((long) likelyRow << Integer.SIZE) | Integer.toUnsignedLong(AccountTable.key(account, perpetual));
+        count += wanted;
     }
 
     public void afterRecord() {
@@ -35,7 +45,7 @@ public final class TouchedAccounts {
      */
     public long follow(Runnable onBatch) {
         if (ring.length == 1) {
-            ring = new int[SLOTS_WHEN_FOLLOWED];
+            ring = new long[SLOTS_WHEN_FOLLOWED];
         }
         follower = onBatch;
         tellAt = count + BATCH;
@@ -47,14 +57,22 @@ public final class TouchedAccounts {
     }
 
     public boolean keeps(long number) {
-        return count - number <= ring.length;
+        return count - number < ring.length;
     }
 
     public int account(long number) {
-        return AccountTable.account(ring[(int) number & (ring.length - 1)]);
+        return AccountTable.account((int) entry(number));
+    }
+
+    public int likelyRow(long number) {
+        return (int) (entry(number) >>> Integer.SIZE);
     }
 
     public int perpetual(long number) {
-        return AccountTable.id(ring[(int) number & (ring.length - 1)]);
+        return AccountTable.id((int) entry(number));
+    }
+
+    private long entry(long number) {
+        return ring[(int) number & (ring.length - 1)];
     }
 }

@@ -144,7 +144,7 @@ public final class Liquidations {
 
     private void liquidate(short instrumentId, int[] counterparties) {
         account.countLiquidation();
-        state.touched.add(account.id(), 0);
+        state.touched.add(account.id());
         Instrument perpetual = state.instruments.find(instrumentId);
         long closed = 0;
         long penalty = 0;

@@ -2,7 +2,6 @@ package meridian.core.view;
 
 import meridian.core.state.Account;
 import meridian.core.state.Arithmetic;
-import meridian.core.state.Assets;
 import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
@@ -21,7 +20,6 @@ import meridian.protocol.sbe.DiskLevel;
  */
 public final class MarginReader {
     private static final int MOST_PER_VISITOR = 65_536;
-    private static final int MOST_FETCHED = 256;
     private static final int FINISHED = Integer.MAX_VALUE;
 
     private static final int MOST_PRICES_COUNTED = 128;
@@ -39,7 +37,6 @@ public final class MarginReader {
     private final Order order;
     private final MarginTerms[] terms = new MarginTerms[ExchangeView.MAX_INSTRUMENT_ID + 1];
     private final int[] amendmentsSeen = new int[terms.length];
-    private final Numbers cashRows = new Numbers(MOST_FETCHED);
     private MarginVisitor visitor;
     /** How many more changes that visitor may be given. */
     private int room = MOST_PER_VISITOR;
@@ -136,32 +133,22 @@ public final class MarginReader {
         }
         long end = Math.min(touched.count(), nextChange + room);
         room -= (int) (end - nextChange);
-        fetchCash(Math.min(end, nextChange + MOST_FETCHED));
         int lastAccount = 0;
         int lastPerpetual = 0;
         for (; nextChange < end; nextChange++) {
             int id = touched.account(nextChange);
             int perpetual = touched.perpetual(nextChange);
             if (id != lastAccount) {
-                visitAccount(id, false);
+                visitAccount(id, perpetual == 0 ? touched.likelyRow(nextChange) : 0, false);
                 lastAccount = id;
                 lastPerpetual = 0;
             }
             if (perpetual != 0 && perpetual != lastPerpetual) {
-                position.find(id, perpetual);
+                position.find(id, perpetual, touched.likelyRow(nextChange));
                 visitPosition(perpetual);
                 lastPerpetual = perpetual;
             }
         }
-    }
-
-    /** A spot order seldom reads its account's cash. Fetched together, the waits for those rows overlap. */
-    private void fetchCash(long end) {
-        cashRows.clear();
-        for (long change = nextChange; change < end; change++) {
-            cashRows.add(state.balances.marginRow(touched.account(change)));
-        }
-        state.balances.touch(cashRows);
     }
 
     /** One that is opened later has nothing until it is touched. */
@@ -169,7 +156,7 @@ public final class MarginReader {
         Places places = state.accounts.places;
         for (int left = most; left > 0 && nextPlace <= places.count(); nextPlace++) {
             int id = places.accountAt(nextPlace);
-            visitAccount(id, true);
+            visitAccount(id, 0, true);
             Numbers rows = state.positions.rowsOf(id);
             for (int index = 0; index < rows.size; index++) {
                 position.moveTo(rows.values[index]);
@@ -180,9 +167,9 @@ public final class MarginReader {
         nextPlace = nextPlace > places.count() ? FINISHED : nextPlace;
     }
 
-    private void visitAccount(int id, boolean whole) {
+    private void visitAccount(int id, int likelyCashRow, boolean whole) {
         account.moveTo(id);
-        long cash = state.balances.unheld(id, Assets.MARGIN_ASSET);
+        long cash = state.balances.cash(id, likelyCashRow);
         visitor.onAccount(id, cash, account.openOrders() > 0, account.liquidationCount(), whole);
     }
 
