@@ -3,6 +3,8 @@
 
 import argparse
 import collections
+import contextlib
+import itertools
 import json
 import os
 import re
@@ -128,6 +130,27 @@ def follow(cluster: Path, began: float, ended: float, out: Path) -> None:
     (out / "timeline").write_text("\n".join(lines) + "\n")
 
 
+def favour(patterns: list[str], root: int, cluster: Path, ended: float, out: Path) -> None:
+    """Raises the priority of the threads whose names match each pattern in turn, and notes what one front end then gets done."""
+    port = next(node["port"] for node in tomllib.loads(cluster.read_text())["node"] if node["name"] == "orders-1")
+    threads = list(sample(root).threads)
+    rates = collections.defaultdict(list)
+    for pattern in itertools.cycle(patterns):
+        if time.time() + 3 > ended:
+            break
+        for thread in threads:
+            with contextlib.suppress(ProcessLookupError):
+                os.setpriority(os.PRIO_PROCESS, thread.tid, -10 if re.search(pattern, thread.name) else 0)
+        time.sleep(0.8)
+        before, since = status(port), time.time()
+        time.sleep(2)
+        if before and (after := status(port)):
+            done = after["requests"] - after["orders_shed"] - before["requests"] + before["orders_shed"]
+            rates[pattern].append(f"{done / (time.time() - since) / 1e3:.0f}({after['requests_in_flight'] / 1e3:.1f})")
+    lines = [f"{pattern}: {' '.join(each)}" for pattern, each in rates.items()]
+    (out / "favour").write_text("thousands a second(in flight)\n" + "\n".join(lines) + "\n")
+
+
 def status(port: int) -> dict[str, Any]:
     try:
         with urllib.request.urlopen(f"http://127.0.0.1:{port}/status", timeout=0.2) as answer:
@@ -248,6 +271,7 @@ def main() -> int:
     parser.add_argument("--no-check", action="store_true", help="stop after the phases, with no verdict or latency")
     parser.add_argument("--profiler", type=Path, help="libasyncProfiler.so")
     parser.add_argument("--garbage", action="store_true", help="have the profiler count allocations instead")
+    parser.add_argument("--favour", action="append", help="threads that take turns at a higher priority; needs root")
     options, others = parser.parse_known_args()
     out = options.out.resolve()
     for old in ("stacks", "pauses", "logs"):
@@ -286,6 +310,9 @@ def main() -> int:
         if options.profiler:
             cluster = next(Path(data).glob("*/cluster.toml"))
             threading.Thread(target=follow, args=(cluster, began + 0.5, began + last, out)).start()
+        if options.favour:
+            cluster = next(Path(data).glob("*/cluster.toml"))
+            threading.Thread(target=favour, args=(options.favour, bench.pid, cluster, began + last, out)).start()
         samples = [sample(bench.pid)]
         while time.time() < began + last - 0.5:
             time.sleep(min(2, began + last - time.time()))

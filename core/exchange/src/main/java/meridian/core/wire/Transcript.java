@@ -59,7 +59,7 @@ public final class Transcript {
      */
     public void moveTo(Transcript empty) {
         if (empty.bytes.length < whole) {
-            empty.bytes = new byte[bytes.length];
+            empty.bytes = new byte[(int) Math.min(bytes.length, 2L * whole + LONGEST_EVENT)];
         }
         System.arraycopy(bytes, 0, empty.bytes, 0, whole);
         empty.whole = whole;
