@@ -22,7 +22,7 @@ final class Window {
     private static final int INCREMENT = Miniature.size(64, 8);
 
     /** A venue that kept nobody waiting could have done more. */
-    private static final double HEADROOM = 1.25;
+    static final double HEADROOM = 1.25;
 
     private static final long MEMORY_NANOS = MILLISECONDS.toNanos(200);
     private static final long IDLE_MEMORY_NANOS = MILLISECONDS.toNanos(2_000);
@@ -31,6 +31,7 @@ final class Window {
     private static final double SECOND_NANOS = 1e9;
 
     private final Latency latency = new Latency();
+    private final Silence silence;
 
     private double perSecond = LEAST_IDLE_PER_SECOND;
     /** When round trips were last as short as they should be. */
@@ -38,6 +39,7 @@ final class Window {
 
     private long sent;
     private long answered;
+    private long answeredAtPoll;
 
     /** A round trip is over when all that had been sent at its start has been answered. */
     private long sentBeforeTrip;
@@ -59,15 +61,20 @@ final class Window {
 
     Window(long nowNanos) {
         tripStartNanos = sampleStartNanos = polledNanos = nowNanos;
+        silence = new Silence(nowNanos);
     }
 
     /** The desk's own cycle is no queue that a smaller window could shorten. */
     int size(long queueNanos) {
-        return Math.max(SMALLEST, INCREMENT + answersIn(Math.max(latency.nanos(), longCycleNanos) + queueNanos));
+        return Math.max(SMALLEST, INCREMENT + answersIn(Math.max(idleTripNanos(), longCycleNanos) + queueNanos));
     }
 
     long longCycleNanos() {
         return longCycleNanos;
+    }
+
+    private long idleTripNanos() {
+        return Math.max(latency.nanos(), silence.nanos());
     }
 
     int answersIn(long nanos) {
@@ -121,12 +128,16 @@ final class Window {
         long cycleNanos = Math.min(nowNanos - polledNanos, Latency.LONGEST_DRIFT_NANOS);
         longCycleNanos = Math.max(cycleNanos, longCycleNanos - cycleNanos / 2);
         polledNanos = nowNanos;
+        silence.poll(nowNanos, answered != answeredAtPoll || !tripHasRequests, sent, wasFull);
+        answeredAtPoll = answered;
+        stalled |= silence.isLong();
         if (answered < sentBeforeTrip) {
             return;
         }
         roundTripNanos = nowNanos - tripStartNanos;
         if (tripHasRequests) {
             latency.onTrip(roundTripNanos, !wasFull && !stalled);
+            silence.onTrip(roundTripNanos, wasFull);
         }
         tripHasRequests = sent > answered;
         tripStartNanos = nowNanos;
@@ -139,7 +150,7 @@ final class Window {
 
     private void measure(long sampleNanos) {
         double shown = (answered - answeredBeforeSample) * SECOND_NANOS / sampleNanos;
-        boolean tooLong = roundTripNanos > latency.nanos() + QUEUE_NANOS;
+        boolean tooLong = roundTripNanos > idleTripNanos() + QUEUE_NANOS;
         boolean atCapacity = wasFull || tooLong;
         double estimate = atCapacity ? shown : Math.max(LEAST_IDLE_PER_SECOND, HEADROOM * shown);
         long memoryNanos = atCapacity || estimate > perSecond ? MEMORY_NANOS : IDLE_MEMORY_NANOS;
@@ -151,11 +162,13 @@ final class Window {
         double recordsPerSecond = (sequence - sequenceBeforeSample) * SECOND_NANOS / sampleNanos;
         // A trip begins and ends in one of the desk's own cycles. A queue on its link delays pings too, and hides what
         // the venue does.
-        boolean unexplained = roundTripNanos > latency.nanos() + QUEUE_NANOS + 2 * longCycleNanos + longPingNanos;
+        boolean unexplained = roundTripNanos > idleTripNanos() + QUEUE_NANOS + 2 * longCycleNanos + longPingNanos;
         longPingNanos /= 2;
+        double weight = Math.min(1, (double) sampleNanos / MEMORY_NANOS);
         if (!atCapacity && !stalled) {
-            latency.onCalm(recordsPerSecond, Math.min(1, (double) sampleNanos / MEMORY_NANOS));
+            latency.onCalm(recordsPerSecond, weight);
         }
+        silence.onSample(!atCapacity && !stalled, shown / SECOND_NANOS, weight);
         if (latency.provesStubborn(roundTripNanos, unexplained && wasFull && !stalled, shed, recordsPerSecond)) {
             perSecond = Math.max(perSecond, promptPerSecond);
         }

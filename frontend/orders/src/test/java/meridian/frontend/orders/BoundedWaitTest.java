@@ -368,9 +368,6 @@ class BoundedWaitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "O37: a desk needs three round trips to tell them from a queue",
-            withExceptions = AssertionError.class)
     void evenIfEveryRoundTripSuddenlyTakesHalfASecond() {
         Crowd crowd = new Crowd(venue, 600);
         setSpeed(40);
@@ -378,7 +375,8 @@ class BoundedWaitTest {
         venue.replicas().forEach(replica -> replica.lagNanos = MILLISECONDS.toNanos(500));
         crowd.trade(20, 4_000);
 
-        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+        assertThat(crowd.worstWaitMillis()).isLessThan(600);
+        assertThat(crowd.refusals()).isZero();
     }
 
     @Test
