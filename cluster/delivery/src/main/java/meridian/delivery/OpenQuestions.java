@@ -97,6 +97,10 @@ final class OpenQuestions {
         question.putTo(first);
     }
 
+    int count() {
+        return open.size();
+    }
+
     /** It stays open, and is put to each link once. */
     void askEach(long leastSequence, int topic, DirectBuffer body, Asker asker) {
         Open question = new Open(++lastId, leastSequence, topic, body, asker);

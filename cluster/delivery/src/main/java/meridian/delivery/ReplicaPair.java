@@ -43,6 +43,8 @@ public final class ReplicaPair {
     /** Two pings' worth. It must be well under the slip, or a stall could be blamed on the link that still answers. */
     private static final long QUIETER_NANOS = MILLISECONDS.toNanos(100);
 
+    private static final int QUESTIONS_OF_A_RUSH = 32;
+    private static final long LEVEL_NANOS = MILLISECONDS.toNanos(10);
     private static final long REDIAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
@@ -74,6 +76,7 @@ public final class ReplicaPair {
     private volatile List<String> served = List.of();
     private volatile long haltedAt;
     private int nextReplica;
+    private long questionsAsked;
     private boolean started;
     private long position;
     private long venueNanos;
@@ -141,7 +144,7 @@ public final class ReplicaPair {
      * @param body fills its buffer, which must not change
      */
     public void ask(int topic, DirectBuffer body, Asker asker) {
-        questions.ask(foremost(), position, topic, body, asker, clock.nanoTime());
+        questions.ask(nextToAsk(), position, topic, body, asker, clock.nanoTime());
     }
 
     /**
@@ -362,6 +365,13 @@ public final class ReplicaPair {
             }
         }
         return foremost;
+    }
+
+    /** In a rush of logins, both replicas take turns while they are level. */
+    private Source nextToAsk() {
+        Source inTurn = sources[(int) (questionsAsked++ % sources.length)];
+        boolean isLevel = reach(inTurn) >= 0 && venueNanos - inTurn.venueNanos() < LEVEL_NANOS;
+        return isLevel && questions.count() >= QUESTIONS_OF_A_RUSH ? inTurn : foremost();
     }
 
     private Source foremost() {

@@ -186,6 +186,10 @@ final class Source implements LinkHandler {
         return nowNanos - heardNanos;
     }
 
+    long venueNanos() {
+        return venueNanos;
+    }
+
     long appliedByRisk() {
         return appliedByRisk;
     }

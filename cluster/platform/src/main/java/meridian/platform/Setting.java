@@ -52,7 +52,7 @@ public enum Setting {
             0,
             0,
             16,
-            "Threads for subscribers in each feeds front end; 0 is one for every 16 processors, and at most 4"),
+            "Threads for subscribers in each feeds front end; 0 is one for every 16 processors, at most 4, and 2 or more alone on a machine with 4"),
     // Gateway
     GATEWAY_CONNECTIONS(
             18_000, 1, 10_000_000, "More clients go to other gateways; keep it 2,000 a desk under the open-file limit"),

@@ -93,7 +93,7 @@ public final class ArchiveClient implements AutoCloseable {
             return true;
         }
         if (read.asked == 0) {
-            read.first = preferred;
+            read.first = leastBusy();
         }
         for (; read.asked < snapshotters.length; read.asked++) {
             Snapshotter snapshotter = snapshotters[(read.first + read.asked) % snapshotters.length];
@@ -113,6 +113,20 @@ public final class ArchiveClient implements AutoCloseable {
             read.reader.onGone(read.oldest);
         }
         return true;
+    }
+
+    /** The one that answered last, unless it has a queue. It searches for one link's questions one at a time. */
+    private int leastBusy() {
+        int best = preferred;
+        for (int index = 0; index < snapshotters.length; index++) {
+            int queued = snapshotters[best % snapshotters.length].inFlight.size();
+            if (snapshotters[index].answering
+                    && queued >= LEAST_QUESTIONS
+                    && snapshotters[index].inFlight.size() < queued) {
+                best = index;
+            }
+        }
+        return best;
     }
 
     /** Reads under way are never ended. */

@@ -92,10 +92,9 @@ final class ArchiveSearch {
             long middle = Math.max((low + high) >>> 1, high - (through - high) - 1);
             Chunk probe = null;
             long first = NONE;
-            for (Chunk next = store.nextThatMayHold(question.stream(), middle);
-                    first == NONE && next != null && next.throughSequence() <= high;
-                    next = store.nextThatMayHold(question.stream(), next.throughSequence())) {
-                probe = next;
+            for (long after = middle;
+                    first == NONE && (probe = store.nextThatMayHold(question.stream(), after, high)) != null;
+                    after = probe.throughSequence()) {
                 first = firstNumberIn(probe);
             }
             if (first != NONE && first <= question.fromNumber()) {

@@ -78,15 +78,20 @@ final class ChunkStore implements StampedFiles {
 
     /** The oldest sound chunk that ends after this record and may hold the stream, or null. */
     Chunk nextThatMayHold(long stream, long afterSequence) {
+        return nextThatMayHold(stream, afterSequence, Long.MAX_VALUE);
+    }
+
+    /** The same among those that end by a later record. */
+    Chunk nextThatMayHold(long stream, long afterSequence, long throughSequence) {
         Chunk chunk = holdings.after(afterSequence);
-        while (chunk != null) {
+        while (chunk != null && chunk.throughSequence() <= throughSequence) {
             long absentThrough = index.absentThrough(chunk, stream);
             if (absentThrough == 0) {
-                break;
+                return chunk;
             }
             chunk = holdings.after(absentThrough);
         }
-        return chunk;
+        return null;
     }
 
     /** The last record whose output is here, or 0. */

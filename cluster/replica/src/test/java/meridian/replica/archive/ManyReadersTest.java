@@ -19,8 +19,9 @@ class ManyReadersTest {
 
     /** An archive of release 0.3.0 names no limit, and hangs up beyond 32 questions. */
     @ParameterizedTest
-    @CsvSource({"true, 512", "false, 32"})
-    void asManyQuestionsShareARoundTripAsTheArchiveTakes(boolean namesItsLimit, int expected, @TempDir Path directory) {
+    @CsvSource({"true, 1024", "false, 64"})
+    void asManyQuestionsShareARoundTripAsBothArchivesTake(
+            boolean namesItsLimit, int expected, @TempDir Path directory) {
         SimulatedArchives archives = new SimulatedArchives(new ClusterLayout(directory));
         archives.produce(Channel.RESPONSE, 1, READERS);
         List<Reading> readings = new ArrayList<>();

@@ -26,6 +26,8 @@ public final class Feeds extends FrontEnd {
 
     private static final int PROCESSORS_PER_THREAD = 16;
     private static final int MOST_THREADS_BY_DEFAULT = 4;
+    /** In a crash, one thread is nearly full with 1,700 subscribers (journal/521). */
+    private static final int PROCESSORS_FOR_TWO_THREADS = 4;
 
     /**
      * A write to a socket costs about 8 µs however little it carries. So the more subscribers had news, the longer the next is
@@ -60,13 +62,21 @@ public final class Feeds extends FrontEnd {
         ClientPort port = port(node, delivery);
         long threads = node.cluster().get(Setting.FEEDS_THREADS);
         if (threads == 0) {
-            int fitting = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD;
-            threads = Math.max(1, Math.min(fitting, MOST_THREADS_BY_DEFAULT));
+            int processors = Runtime.getRuntime().availableProcessors();
+            int least = processors >= PROCESSORS_FOR_TWO_THREADS && hasItsOwnMachine(node) ? 2 : 1;
+            threads = Math.max(least, Math.min(processors / PROCESSORS_PER_THREAD, MOST_THREADS_BY_DEFAULT));
         }
         for (int thread = 1; thread <= threads; thread++) {
             Network network = node.newNetwork();
             node.run("feeds-" + thread, network, new Feeds(port, network));
         }
+    }
+
+    private static boolean hasItsOwnMachine(Node node) {
+        return node.cluster().nodes().stream()
+                        .filter(other -> other.host().equals(node.config().host()))
+                        .count()
+                == 1;
     }
 
     public static ClientPort port(Node node, DeliveryStatus delivery) {

@@ -62,8 +62,12 @@ final class Subscriber extends SoupConnection {
     @Override
     protected int catchUp(long nowNanos) {
         int work = 0;
-        for (int left = Math.min(withNews.size(), TURNS_PER_CYCLE); left > 0 && makeRoom(); left--) {
-            work += withNews.remove().takeTurn(nowNanos) ? 1 : 0;
+        // A busy book has turn after turn, so that what it is sent in a second does not depend on the number of cycles.
+        for (int turns = 0, before = -1; work > before && turns < TURNS_PER_CYCLE; ) {
+            before = work;
+            for (int left = withNews.size(); left > 0 && turns++ < TURNS_PER_CYCLE && makeRoom(); left--) {
+                work += withNews.remove().takeTurn(nowNanos) ? 1 : 0;
+            }
         }
         if (!withNews.isEmpty()) {
             serveSoon();

@@ -69,6 +69,29 @@ class CatchingUpTest {
                 .isLessThan(750);
     }
 
+    /** With 1,700 subscribers on one thread, cycles have been that long. The busiest book of a crash has 200,000 messages a second. */
+    @Test
+    void aSubscriberOfTheBusiestBookKeepsUpThoughCyclesTakeTenMilliseconds() {
+        var frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
+        var client = new MarketDataClient(venue, venue, frontEnds, 10, PASSWORD, (book, message, offset, length) -> {});
+        venue.clients.add(client);
+        client.subscribe(1, BookView.Orders, 1);
+        venue.run(100);
+
+        for (int millis = 0; millis < 1_000; millis++) {
+            for (int trades = 0; trades < 100; trades++) {
+                venue.trade(10 + trades % 2, 11 - trades % 2, 1, MID, 1);
+            }
+            for (ScriptedFrontEnd frontEnd : venue.frontEnds) {
+                frontEnd.frozen = millis % 10 != 0;
+            }
+            venue.run(1);
+        }
+
+        assertThat(venue.core.lastNumber(Channel.FEED, 1) - client.nextNumber(1))
+                .isLessThan(50 * 200);
+    }
+
     private long millisForAllReports(int longestAnswer) {
         for (int count = 0; count < REPORTS; count++) {
             venue.trade(10 + count % 2, 11 - count % 2, 1, MID, 1);
