@@ -23,7 +23,7 @@ final class Digits {
     static int end(byte[] bytes, int from) {
         for (int at = from; ; at += Long.BYTES) {
             long values = (long) Fix.WORDS.get(bytes, at) ^ ZEROS;
-            long aboveNine = ((values + (0x80 - 10) * ONES) | values) & (0x80 * ONES);
+            long aboveNine = ((values + (0x80 - 10) * ONES) | values) & (ONES << 7);
             if (aboveNine != 0) {
                 return at + (Long.numberOfTrailingZeros(aboveNine) >>> 3);
             }
