@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.operator.OperatorException;
 import meridian.operator.local.Layout;
@@ -37,6 +38,8 @@ public record MachineList(
         String ssh,
         int port) {
     private static final String SPARE = "spare";
+    private static final String PUBLISHER = "publisher";
+    private static final Set<NodeRole> PUBLISHING = Set.of(NodeRole.MARKETDATA, NodeRole.DROPCOPY);
 
     /** By their keys in a zone's table. */
     private static final Map<String, Set<NodeRole>> KINDS = new LinkedHashMap<>();
@@ -53,6 +56,13 @@ public record MachineList(
     public record Placement(Set<NodeRole> roles, String host, String zone) {
         boolean isReplica() {
             return Collections.min(roles).isReplica();
+        }
+
+        Placement without(Set<NodeRole> others) {
+            return new Placement(
+                    roles.stream().filter(role -> !others.contains(role)).collect(Collectors.toUnmodifiableSet()),
+                    host,
+                    zone);
         }
 
         List<Placement> oneForEachRole() {
@@ -83,6 +93,11 @@ public record MachineList(
     private static List<Placement> placements(TomlTable top) {
         List<Placement> placements = new ArrayList<>();
         KINDS.forEach((kind, roles) -> placements.addAll(required(top, kind, ofKind(top, kind, roles))));
+        List<Placement> publishers = ofKind(top, PUBLISHER, PUBLISHING);
+        if (!publishers.isEmpty()) {
+            placements.replaceAll(node -> node.without(PUBLISHING));
+            placements.addAll(publishers);
+        }
         return placements;
     }
 
@@ -90,8 +105,8 @@ public record MachineList(
         List<Placement> ofKind = new ArrayList<>();
         for (Map.Entry<String, JsonNode> zone : top.content().path("zone").properties()) {
             var table = new TomlTable(top.place() + ", [zone." + zone.getKey() + "]", zone.getValue());
-            table.allowOnly(
-                    Stream.concat(KINDS.keySet().stream(), Stream.of(SPARE)).toList());
+            table.allowOnly(Stream.concat(KINDS.keySet().stream(), Stream.of(SPARE, PUBLISHER))
+                    .toList());
             table.hosts(kind).forEach(host -> ofKind.add(new Placement(roles, host, zone.getKey())));
         }
         return ofKind;

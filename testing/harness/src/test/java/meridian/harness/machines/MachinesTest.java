@@ -161,6 +161,22 @@ class MachinesTest {
                 .hasMessageContaining("needs 6 more replicas");
     }
 
+    @Test
+    void publishersTakeMarketDataAndDropCopyOffTheWitnesses() throws IOException {
+        List<NodeConfig> nodes = read(ZONES + "publisher = [\"NET.6\", \"NET.7\"]")
+                .laidOut(Layout.COMPACT, 0, 0)
+                .nodes(directory);
+
+        for (NodeRole role : List.of(NodeRole.MARKETDATA, NodeRole.DROPCOPY)) {
+            assertThat(nodes)
+                    .filteredOn(node -> node.has(role))
+                    .extracting(NodeConfig::host)
+                    .containsExactly("NET.6", "NET.7");
+        }
+        assertThat(nodes).filteredOn(node -> node.has(NodeRole.GATEWAY)).hasSize(3);
+        assertThat(nodes).filteredOn(node -> node.has(NodeRole.RELAY)).hasSize(5);
+    }
+
     private JsonNode reportOfRightAnswers(int exitCode) throws IOException {
         assertThat(directory.resolve("report.json")).as(errors.toString()).exists();
         JsonNode report =
