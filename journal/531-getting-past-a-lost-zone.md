@@ -33,4 +33,18 @@ The first does not cover front ends that are frozen, since their kernels still c
 |---|---|
 | A shorter head start for every silent scout | A desk that is taking thousands of sessions is silent too, and would get three times as many |
 | Sessions of one process share what they find | It would help the benchmark, whose threads have thousands, and not a trader with one |
-| Fewer round trips for a move ([L1](bugs/L1-a-move-takes-five-round-trips.md)) | Three instead of five need a question that a replica holds until the login has been sequenced. That saves two round trips to a replica, which is milliseconds within a site |
+
+## The logins then queued
+
+We had taken a round trip to a replica for a few milliseconds. In the next run of `target.toml` on separate machines, sessions connected in time, but the worst wait was still 3.9 s. A desk had 1,800 more connections than sessions, and logged in 900 a second.
+That is its limit of 256 checks of passwords at a time, at 280 ms each. A check reads the core, and its answer waits to be certified, which with a zone gone means for the slower of two overloaded witnesses.
+
+| Change | Gain, by itself |
+|---|---|
+| 1,024 checks at a time | 3,600 logins a second at such a desk, by arithmetic |
+| No second check. Every login is now a `ProvenLogin`, as it was with keys, and the core ends one whose password has changed in the same record | One slow round trip less, and half the looks at the core. [L1](bugs/L1-a-move-takes-five-round-trips.md)'s test waits 2,264 ms instead of 2,714 |
+| A thread keeps its SHA-256, and a password is checked without a stream | Those were a fifth of the 6 kB that a login allocated on a witness, whose young space is 12 MB. Not timed |
+
+A session that has just logged in, has wasted something, or may have lost many orders is still asked about twice, since the second answer brings those counts.
+
+Three round trips would need a question that a replica holds until the login has been sequenced, and the present way for replicas of 0.3.0. The replay that it would save waits for no witness, so we did not build it.

@@ -14,11 +14,11 @@ The first is that of [O2](O2-front-ends-guessed-whose-the-trouble-was.md). Besid
 
 ## Fix
 
-That of O2. With two of three front ends behind, clients now go to the third, where the first design kept them. The round trips remain.
+That of O2. With two of three front ends behind, clients now go to the third, where the first design kept them. The core now makes the second check, which [saves one round trip](../531-getting-past-a-lost-zone.md#the-logins-then-queued).
 
 ## Test
 
-The cases are back, and every order is answered. The one with slow links waits 2,764 ms and is allowed 3,020. A review found that its old limit was 2,260 ms, so that limit is now a test of its own, which is expected to fail.
+The cases are back, and every order is answered. The one with slow links waits 2,264 ms and is allowed 3,020. A review found that its old limit was 2,260 ms, so that limit is now a test of its own, which is expected to fail.
 
 ## Cost
 
@@ -26,4 +26,4 @@ That of O2.
 
 ## Still open
 
-A move to another front end takes five round trips to its replicas, so it breaks the 2 s if those are more than about 230 ms away: `SlowVenueTest.andAsQuicklyIfItIsTheirLinksThatAreSlow`.
+A move to another front end takes four round trips to its replicas, so it breaks the 2 s if those are more than about 320 ms away: `SlowVenueTest.andAsQuicklyIfItIsTheirLinksThatAreSlow`.

@@ -26,6 +26,9 @@ public final class Credential {
     private static final int SLOW_ROUNDS = 10_000;
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    /** In a rush of logins, a replica's garbage stops its core. */
+    private static final ThreadLocal<MessageDigest> SHA_256 = new ThreadLocal<>();
+
     private Credential() {}
 
     public static String newPassword() {
@@ -44,8 +47,12 @@ public final class Credential {
     }
 
     private static boolean isCarriable(String password) {
-        return password.chars().allMatch(character -> character >= ' ' && character <= '~')
-                && password.strip().equals(password);
+        for (int at = 0; at < password.length(); at++) {
+            if (password.charAt(at) < ' ' || password.charAt(at) > '~') {
+                return false;
+            }
+        }
+        return password.strip().equals(password);
     }
 
     public static byte[] of(String password) {
@@ -83,7 +90,11 @@ public final class Credential {
     }
 
     private static byte[] fastHash(byte[] salt, String password) throws GeneralSecurityException {
-        MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+        MessageDigest sha256 = SHA_256.get();
+        if (sha256 == null) {
+            sha256 = MessageDigest.getInstance("SHA-256");
+            SHA_256.set(sha256);
+        }
         sha256.update(salt);
         return sha256.digest(password.getBytes(StandardCharsets.US_ASCII));
     }

@@ -8,7 +8,6 @@ import meridian.delivery.LoginVerdict;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.protocol.Envelope;
-import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
@@ -44,8 +43,7 @@ final class Intake {
     private final Backlog.Pages pages = new Backlog.Pages();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final LoginEncoder login = new LoginEncoder();
-    private final ProvenLoginEncoder provenLogin = new ProvenLoginEncoder();
+    private final ProvenLoginEncoder login = new ProvenLoginEncoder();
 
     private long nowNanos;
     private long venueOffsetNanos;
@@ -170,19 +168,16 @@ final class Intake {
                 .gatewayId((short) deskAddress)
                 .gatewayIncarnation(node.startSecret())
                 .token(token)
+                .passwordMark(verdict.passwordMark())
                 .timelineId(verdict.timelineId())
                 .firstResponse(firstResponse);
-        int length = Envelope.HEADER_BYTES + LoginEncoder.BLOCK_LENGTH;
-        if (node.cluster().keys().isPresent()) {
-            // The first three fields have the same places in this message.
-            provenLogin
-                    .wrapAndApplyHeader(scratch, 0, header)
-                    .passwordMark(verdict.passwordMark())
-                    .timelineId(verdict.timelineId())
-                    .firstResponse(firstResponse);
-            length = Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH;
-        }
-        ingress.login(sessionId, verdict.epoch(), verdict.ticket(), scratch, 0, length);
+        ingress.login(
+                sessionId,
+                verdict.epoch(),
+                verdict.ticket(),
+                scratch,
+                0,
+                Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH);
         unsent = true;
     }
 

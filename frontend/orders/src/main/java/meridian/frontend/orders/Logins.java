@@ -36,7 +36,8 @@ final class Logins {
     /** From all hosts. Each is an open socket, which its owner can close in the same instant as all the others. */
     private static final int MOST_PENALIZED = 1_024;
 
-    private static final int MOST_CHECKS = 256;
+    /** In a rush a check can take 300 ms, and a lost zone brings a desk thousands of sessions in a second (journal/531). */
+    private static final int MOST_CHECKS = 1_024;
 
     /** An older login may have been given up without our hearing of it, and would evict its successor. */
     private static final long STALE_NANOS = SECONDS.toNanos(2);
@@ -245,14 +246,14 @@ final class Logins {
                 || first == 0
                 || first == verdict.lastResponse() + 1
                 || standing.hasFirstResponse()) {
-            offer(attempt, verdict, isStale(attempt));
+            offer(attempt, standing, isStale(attempt));
         } else if (first > verdict.lastResponse()) {
             // Only a login's own LoggedIn can tell the future from a replica's lag, so this is never final.
             retry(attempt, "response " + first + " does not exist here yet");
         } else if (isStale(attempt)) {
             attempt.tryAgain("this front end was held up");
         } else {
-            Search search = new Search(attempt, verdict);
+            Search search = new Search(attempt, standing);
             searches.add(search);
             replicas.replay(new Replay(attempt.sessionId(), first, Replay.PROBE), search);
         }
@@ -280,7 +281,8 @@ final class Logins {
         }
     }
 
-    private void offer(LoginAttempt attempt, LoginVerdict verdict, boolean judgedLate) {
+    private void offer(LoginAttempt attempt, Standing standing, boolean judgedLate) {
+        LoginVerdict verdict = standing.verdict();
         if (attempt.connection().isClosed() || justWoke.getAsBoolean() || judgedLate) {
             attempt.tryAgain("this front end was held up");
             return;
@@ -297,7 +299,7 @@ final class Logins {
             attempt.tryAgain("the venue has cancelled all orders and halted, because its disks are full");
             return;
         }
-        if (!sequenced.offer(attempt, verdict)) {
+        if (!sequenced.offer(attempt, standing)) {
             retry(attempt, "another login to this session came first");
         }
     }
@@ -305,14 +307,14 @@ final class Logins {
     /** Finds out whether a response is gone or out of reach. The login waits for that, since it could not be accepted without the response. */
     private final class Search implements Replay.Reader {
         private final LoginAttempt attempt;
-        private final LoginVerdict verdict;
+        private final Standing admitted;
 
         private long reviewedNanos = clock.nanoTime();
         private boolean over;
 
-        Search(LoginAttempt attempt, LoginVerdict verdict) {
+        Search(LoginAttempt attempt, Standing admitted) {
             this.attempt = attempt;
-            this.verdict = verdict;
+            this.admitted = admitted;
         }
 
         /** It waits only for as long as its verdict holds. */
@@ -322,7 +324,8 @@ final class Logins {
                 reviewedNanos = nowNanos;
                 searches.add(this);
                 attempt.askStanding(replicas, this::isWanted, standing -> {
-                    if (!standing.verdict().admits() || standing.verdict().holder() != verdict.holder()) {
+                    if (!standing.verdict().admits()
+                            || standing.verdict().holder() != admitted.verdict().holder()) {
                         onOutOfReach();
                     }
                 });
@@ -341,7 +344,7 @@ final class Logins {
         public void onEnd() {
             if (!over) {
                 over = true;
-                offer(attempt, verdict, false); // It names the epoch that it replaces, so it evicts no later login.
+                offer(attempt, admitted, false); // It names the epoch that it replaces, so it evicts no later login.
             }
         }
 

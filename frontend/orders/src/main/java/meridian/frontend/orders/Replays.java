@@ -21,7 +21,7 @@ final class Replays {
     static final int LONG = Miniature.size(1_024, 16);
     static final int LONGEST = 8 * LONG;
 
-    private static final int SHORT = 64;
+    static final int SHORT = 64;
     private static final long NANOS_PER_RESPONSE = MICROSECONDS.toNanos(5);
     private static final long BURST_NANOS = MILLISECONDS.toNanos(10);
 

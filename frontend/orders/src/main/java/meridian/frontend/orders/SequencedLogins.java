@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.ReplicaPair;
+import meridian.delivery.orders.Standing;
 import meridian.protocol.DeskAddress;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -14,7 +15,11 @@ import org.agrona.collections.Int2ObjectHashMap;
  * exactly one is sequenced, and the token in the resulting {@code LoggedIn} says which.
  */
 final class SequencedLogins {
-    private record Offered(LoginAttempt attempt, int replacedEpoch, long token) {}
+    record Offered(LoginAttempt attempt, Standing standing, long token) {
+        int replacedEpoch() {
+            return standing.verdict().epoch();
+        }
+    }
 
     private final Intake intake;
     private final int incarnation;
@@ -37,7 +42,8 @@ final class SequencedLogins {
     }
 
     /** Returns false, and offers nothing, if the session has had a login since the verdict. */
-    boolean offer(LoginAttempt attempt, LoginVerdict verdict) {
+    boolean offer(LoginAttempt attempt, Standing standing) {
+        LoginVerdict verdict = standing.verdict();
         int sessionId = attempt.sessionId();
         int replacedEpoch = verdict.epoch();
         if (sessionId < newestEpochs.length && newestEpochs[sessionId] > replacedEpoch) {
@@ -45,7 +51,7 @@ final class SequencedLogins {
         }
         long token = DeskAddress.token(incarnation, deskAddress, ++count);
         intake.login(sessionId, attempt.firstResponse(), verdict, deskAddress, token);
-        offered.computeIfAbsent(sessionId, id -> new ArrayList<>(1)).add(new Offered(attempt, replacedEpoch, token));
+        offered.computeIfAbsent(sessionId, id -> new ArrayList<>(1)).add(new Offered(attempt, standing, token));
         return true;
     }
 
@@ -53,16 +59,16 @@ final class SequencedLogins {
         offered.values().forEach(racing -> racing.forEach(login -> action.accept(login.attempt())));
     }
 
-    /** Returns the attempt that this answers, or null if none of ours. */
-    LoginAttempt onLoggedIn(int sessionId, int epoch, long token) {
+    /** Returns the login that this answers, or null if none of ours. */
+    Offered onLoggedIn(int sessionId, int epoch, long token) {
         if (sessionId >= newestEpochs.length) {
             newestEpochs = Arrays.copyOf(newestEpochs, 2 * Integer.highestOneBit(sessionId));
         }
         newestEpochs[sessionId] = epoch;
-        LoginAttempt winner = null;
+        Offered winner = null;
         for (Offered login : removeThrough(sessionId, epoch)) {
             if (login.replacedEpoch() == epoch - 1 && login.token() == token) {
-                winner = login.attempt();
+                winner = login;
             } else {
                 onLost.accept(login.attempt());
             }

@@ -1,9 +1,12 @@
 package meridian.frontend.orders;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import meridian.delivery.MessageHandler;
 import meridian.delivery.ReplicaPair;
+import meridian.delivery.orders.Standing;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -13,12 +16,16 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The sessions that are logged in at this desk, and where their responses go. */
 final class Sessions implements MessageHandler {
+    /** @param before as it was before the login */
+    private record Started(LoginAttempt attempt, Standing before, LiveSession session, long loggedInNumber) {}
+
     private final ReplicaPair replicas;
     private final Intake intake;
     private final Logins logins;
     private final Replays replays;
     private final Int2ObjectHashMap<LiveSession> live = new Int2ObjectHashMap<>(1_024, 0.4f);
     private final List<LiveSession> loggedOut = new ArrayList<>();
+    private final Queue<Started> started = new ArrayDeque<>();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
 
@@ -63,6 +70,9 @@ final class Sessions implements MessageHandler {
             }
         }
         loggedOut.clear();
+        while (!started.isEmpty()) {
+            confirm(started.remove());
+        }
         replays.poll(nowNanos);
     }
 
@@ -74,7 +84,8 @@ final class Sessions implements MessageHandler {
             if (session != null) {
                 session.connection().close(Code.REPLACED, loggedIn.epoch(), "a newer login has taken this session");
             }
-            LoginAttempt winner = logins.sequenced().onLoggedIn(sessionId, loggedIn.epoch(), loggedIn.token());
+            SequencedLogins.Offered winner =
+                    logins.sequenced().onLoggedIn(sessionId, loggedIn.epoch(), loggedIn.token());
             if (winner != null) {
                 start(winner, number, message, offset, length);
             }
@@ -83,7 +94,8 @@ final class Sessions implements MessageHandler {
         }
     }
 
-    private void start(LoginAttempt attempt, long number, DirectBuffer message, int offset, int length) {
+    private void start(SequencedLogins.Offered login, long number, DirectBuffer message, int offset, int length) {
+        LoginAttempt attempt = login.attempt();
         int id = attempt.sessionId();
         Client connection = attempt.connection();
         long first = attempt.firstResponse() == 0 ? number : attempt.firstResponse();
@@ -99,30 +111,52 @@ final class Sessions implements MessageHandler {
                 session.expectResends(loggedIn.time(), attempt.receivedNanos());
             }
             cursor.onLive(number, message, offset, length);
-            checkAgain(attempt, session, number);
+            started.add(new Started(attempt, login.standing(), session, number));
         }
     }
 
     /**
-     * The first check was against a replica that may have lagged. This one is no older than the login's place in the sequence,
-     * so it reflects every change of password that was acknowledged before the client asked. Until then the client hears nothing.
+     * The password was checked by a replica that may have lagged, so the core has compared its mark again. A login that failed that was
+     * ended in the same record, and has been closed by now. Until here the client has heard nothing.
      */
-    private void checkAgain(LoginAttempt attempt, LiveSession session, long loggedInNumber) {
-        Client connection = attempt.connection();
-        attempt.askStanding(replicas, () -> !connection.isClosed(), standing -> {
-            if (!standing.verdict().admits()) {
-                attempt.tryAgain("the password has been changed, or the session disabled");
-            } else if (attempt.firstResponse() > loggedInNumber) {
-                // Judged only now, because until its own login a desk cannot tell the future from its own lag.
-                connection.close(
-                        Code.IN_THE_FUTURE,
-                        loggedInNumber,
-                        "response " + attempt.firstResponse() + " does not exist yet");
-            } else if (!connection.isClosed()) {
-                session.flow().inherit(standing);
-                session.cursor().open(loggedInNumber, standing);
-            }
-        });
+    private void confirm(Started login) {
+        Client connection = login.attempt().connection();
+        if (connection.isClosed()) {
+            return;
+        }
+        if (isRoutine(login)) {
+            open(login, login.before());
+        } else {
+            login.attempt().askStanding(replicas, () -> !connection.isClosed(), standing -> open(login, standing));
+        }
+    }
+
+    /** Whether its session has no debts to bring up to date, and cannot have lost many orders by moving. */
+    private static boolean isRoutine(Started login) {
+        Standing before = login.before();
+        long first = login.attempt().firstResponse();
+        long sinceLeaving = before.verdict().holder() != 0 ? before.verdict().lastResponse() : first;
+        return before.waste() == 0
+                && before.recentLogins() == 0
+                && before.ordersLost() == 0
+                && (first == 0 || login.loggedInNumber() - sinceLeaving <= Replays.SHORT);
+    }
+
+    private static void open(Started login, Standing standing) {
+        LoginAttempt attempt = login.attempt();
+        if (!standing.verdict().admits()) {
+            attempt.tryAgain("the password has been changed, or the session disabled");
+        } else if (attempt.firstResponse() > login.loggedInNumber()) {
+            // Judged only now, because until its own login a desk cannot tell the future from its own lag.
+            attempt.connection()
+                    .close(
+                            Code.IN_THE_FUTURE,
+                            login.loggedInNumber(),
+                            "response " + attempt.firstResponse() + " does not exist yet");
+        } else if (!attempt.connection().isClosed()) {
+            login.session().flow().inherit(standing);
+            login.session().cursor().open(login.loggedInNumber(), standing);
+        }
     }
 
     /** It is closed at the end of the cycle, unless the same record goes on to say that it was replaced. */

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 
-/** Six front ends of eighteen fall silent together with the leader. */
+/** A third of the front ends are lost at once. */
 class LostZoneTest {
     private static final int FRONT_ENDS = 18;
     private static final int ELECTION_MILLIS = 400;
@@ -31,6 +31,25 @@ class LostZoneTest {
         loseAThird(SteppedVenue.inZones(zones), frontEnd -> frontEnd.frozen = true);
     }
 
+    /** With two witnesses left, every answer waits for the slower. */
+    @Test
+    void thousandsLogInAtADeskInASecondAlthoughEachAnswerTakesAFifthOfThat() {
+        SteppedVenue venue = new SteppedVenue();
+        Crowd crowd = new Crowd(venue, 9_000);
+        venue.runMillis(1_500);
+        venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.delayMillis = 200);
+        venue.runMillis(300);
+
+        venue.frontEnd(1).kill();
+        venue.runMillis(1_000);
+
+        assertThat(crowd.traders.stream()
+                        .filter(trader -> trader.frontEnd() == venue.frontEnd(1))
+                        .count())
+                .isZero();
+    }
+
+    /** Six of eighteen fall silent, together with the leader. */
     private static void loseAThird(SteppedVenue venue, Consumer<SteppedFrontEnd> fault) {
         Crowd crowd = new Crowd(venue, 1_500);
         List<SteppedFrontEnd> lost = venue.frontEnds().subList(0, FRONT_ENDS / 3);

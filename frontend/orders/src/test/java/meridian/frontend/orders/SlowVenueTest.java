@@ -151,7 +151,7 @@ class SlowVenueTest {
 
     @Test
     @ExpectedToFail(
-            value = "L1: a move takes five round trips to the replicas, where it once took two",
+            value = "L1: a move takes four round trips to the replicas, where it once took two",
             withExceptions = AssertionError.class)
     void andAsQuicklyIfItIsTheirLinksThatAreSlow() {
         assertThat(LibraryClient.longestWaitMillis(loseAFrontEndBesideSlowOnes(true, true)))
