@@ -1,5 +1,6 @@
 package meridian.core;
 
+import java.util.stream.Stream;
 import meridian.core.state.Prefetch;
 import meridian.core.state.State;
 import meridian.core.wire.CancelRequest;
@@ -33,18 +34,23 @@ public final class ReadAhead implements RecordHandler {
     private final Prefetch prefetch;
     private final byte[] slots = new byte[RECORDS * LONGEST_HELD];
     private final UnsafeBuffer payloads = new UnsafeBuffer(slots);
-    private final long[] sequences = new long[RECORDS];
-    private final long[] timesNanos = new long[RECORDS];
-    private final boolean[] fromNodes = new boolean[RECORDS];
-    private final int[] writers = new int[RECORDS];
-    private final int[] starts = new int[RECORDS + 1];
-    private final int[] lengths = new int[RECORDS];
+    private final Held[] records = Stream.generate(Held::new).limit(RECORDS).toArray(Held[]::new);
     private final Request header = new Request(slots);
     private final OrderRequest order = new OrderRequest(slots);
     private final CancelRequest cancel = new CancelRequest(slots);
     private final ReplaceRequest replace = new ReplaceRequest(slots);
     private final LiquidateDecoder proposal = new LiquidateDecoder();
     private int held;
+    private int usedBytes;
+
+    private static final class Held {
+        long sequence;
+        long timeNanos;
+        boolean fromNode;
+        int writerId;
+        int start;
+        int length;
+    }
 
     ReadAhead(State state, RecordHandler next) {
         this.next = next;
@@ -66,13 +72,15 @@ public final class ReadAhead implements RecordHandler {
             next.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             return;
         }
-        Request.copy(payload, offset, length, slots, starts[held]);
-        starts[held + 1] = starts[held] + BitUtil.align(Math.max(1, length), SLOT_BYTES);
-        fromNodes[held] = fromNode;
-        sequences[held] = sequence;
-        timesNanos[held] = timeNanos;
-        writers[held] = writerId;
-        lengths[held] = length;
+        Request.copy(payload, offset, length, slots, usedBytes);
+        Held record = records[held];
+        record.sequence = sequence;
+        record.timeNanos = timeNanos;
+        record.fromNode = fromNode;
+        record.writerId = writerId;
+        record.start = usedBytes;
+        record.length = length;
+        usedBytes += BitUtil.align(length, SLOT_BYTES);
         if (++held == RECORDS) {
             flush();
         }
@@ -81,19 +89,16 @@ public final class ReadAhead implements RecordHandler {
     public void flush() {
         int count = held;
         held = 0;
+        usedBytes = 0;
         for (int index = 0; index < count; index++) {
-            expect(writers[index], starts[index]);
+            expect(records[index].writerId, records[index].start);
         }
         prefetch.run();
         for (int index = 0; index < count; index++) {
+            Held record = records[index];
+            RecordKind kind = record.fromNode ? RecordKind.SERVICE : RecordKind.REQUEST;
             next.onRecord(
-                    sequences[index],
-                    timesNanos[index],
-                    fromNodes[index] ? RecordKind.SERVICE : RecordKind.REQUEST,
-                    writers[index],
-                    payloads,
-                    starts[index],
-                    lengths[index]);
+                    record.sequence, record.timeNanos, kind, record.writerId, payloads, record.start, record.length);
         }
     }
 

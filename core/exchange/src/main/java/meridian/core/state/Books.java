@@ -66,7 +66,7 @@ public final class Books {
     }
 
     long enqueue(BookSide side, Order order) {
-        int joined = levels.occupy(side.use(side.rung(order.price())));
+        int joined = levels.occupy(side.use(side.rung(order.price())), side.bestLevel());
         long best = side.bestPrice();
         if (!side.reaches(best, order.price()) || best == 0) {
             side.setBest(order.price(), joined);

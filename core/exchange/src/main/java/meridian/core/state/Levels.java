@@ -8,6 +8,7 @@ import meridian.core.store.KeyedTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Numbers;
 import meridian.core.store.Store;
+import meridian.core.store.WantedLines;
 
 /**
  * The {@link Level}s, in pages of 14 neighbouring prices. A <i>rung</i> names a book, a side and a price, with better prices lower.
@@ -40,12 +41,16 @@ final class Levels extends KeyedTable {
     /** It bounds both the memory of empty pages and the time taken to pass over them. */
     private static final int MOST_EMPTIED = 256;
 
+    private static final int FEW_PAGES = 3;
+
     final Ladder ladder;
     private final Numbers emptied = new Numbers(MOST_EMPTIED);
-    private final Numbers around = new Numbers(2 * MOST_EMPTIED);
+    private final int[] heads = new int[2 * MOST_EMPTIED];
+    private final WantedLines wanted;
 
     Levels(Store store) {
         super(store, LAYOUT);
+        wanted = store.wanted;
         ladder = store.add(new Ladder(store));
     }
 
@@ -69,8 +74,13 @@ final class Levels extends KeyedTable {
 
     /** Returns the rung's level, which may be occupied already. */
     int occupy(long rung) {
+        return occupy(rung, NONE);
+    }
+
+    /** @param best the best level of its side, or {@code NONE} */
+    int occupy(long rung, int best) {
         int page = find(pageKey(rung));
-        int level = level(page == NONE ? addPage(pageKey(rung)) : page, rung);
+        int level = level(page == NONE ? addPage(pageKey(rung), page(best)) : page, rung);
         link(page(level), OCCUPIED, getInt(page(level), OCCUPIED) | (1 << place(level)));
         return level;
     }
@@ -136,10 +146,23 @@ final class Levels extends KeyedTable {
         return (level & PAIR_ONES) - FIRST_PAIR;
     }
 
-    private int addPage(long key) {
+    /** In a moving market most new pages come just before the best one, and need no search. */
+    private int pageAfter(long key, int bestPage) {
+        int next = bestPage;
+        for (int step = 0; step < FEW_PAGES && next != NONE && key(checkUnlessTrusting(next)) > key; step++) {
+            int previous = peekPrevious(next);
+            if ((key(next) ^ key) <= RANK_ONES && (previous == NONE || key(checkUnlessTrusting(previous)) < key)) {
+                return next;
+            }
+            next = previous;
+        }
         long nearKey = ladder.near(key);
         int near = nearKey == 0 ? enter(key | RANK_ONES) : existing(nearKey);
-        int next = key(near) > key ? near : getInt(near, NEXT);
+        return key(near) > key ? near : getInt(near, NEXT);
+    }
+
+    private int addPage(long key, int bestPage) {
+        int next = pageAfter(key, bestPage);
         int page = enter(key);
         link(getInt(next, PREVIOUS), page);
         link(page, next);
@@ -159,21 +182,19 @@ final class Levels extends KeyedTable {
 
     private void fetchAroundEmptied() {
         touch(emptied);
-        around.clear();
         for (int index = 0; index < emptied.size; index++) {
-            around.add(peekPrevious(emptied.values[index]));
-            around.add(peekNext(emptied.values[index]));
+            int page = emptied.values[index];
+            want(peekPrevious(page));
+            want(peekNext(page));
+            heads[2 * index] = chains().wantHead(Chains.hash(peekKey(page, WIDTH)));
+            heads[2 * index + 1] = ladder.chains().wantHead(Ladder.hashOfMask(peekKey(page, WIDTH)));
         }
-        touch(around);
-        around.size = emptied.size;
+        wanted.fetch();
         for (int index = 0; index < emptied.size; index++) {
-            around.values[index] = Chains.hash(peekKey(emptied.values[index], WIDTH));
+            want(chains().peekFirst(heads[2 * index]));
+            ladder.want(ladder.chains().peekFirst(heads[2 * index + 1]));
         }
-        touchFirst(around);
-        for (int index = 0; index < emptied.size; index++) {
-            around.values[index] = Ladder.hashOfMask(peekKey(emptied.values[index], WIDTH));
-        }
-        ladder.touchFirst(around);
+        wanted.fetch();
     }
 
     /** One that was emptied twice has gone by its second turn. */

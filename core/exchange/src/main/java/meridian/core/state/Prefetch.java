@@ -161,7 +161,18 @@ public final class Prefetch {
         return fetched;
     }
 
-    /** For those of 64 accounts that have a bit. */
+    /** For those of 64 accounts that have a bit: what an estimate of margin reads. */
+    public void beforeEstimating(int firstAccount, long bits) {
+        for (long left = bits; left != 0; left &= left - 1) {
+            accounts.want(firstAccount + Long.numberOfTrailingZeros(left));
+            holdings.expectMargin(firstAccount + Long.numberOfTrailingZeros(left));
+        }
+        wanted.fetch();
+        holdings.findBuckets();
+        wanted.fetch();
+    }
+
+    /** Likewise, what the exact figures read. */
     public void beforeValuing(int firstAccount, long bits) {
         for (long left = bits; left != 0; left &= left - 1) {
             valued.expect(firstAccount + Long.numberOfTrailingZeros(left));

@@ -32,14 +32,6 @@ public abstract class KeyedTable extends PooledTable {
         return row;
     }
 
-    /** Starts bringing into the cache the first row of each hash's chain. It uses up the list. */
-    public final void touchFirst(Numbers hashes) {
-        for (int index = 0; index < hashes.size; index++) {
-            hashes.values[index] = chains.first(hashes.values[index]);
-        }
-        touch(hashes);
-    }
-
     /** For reading ahead. */
     public final Chains chains() {
         return chains;

@@ -111,12 +111,23 @@ public final class Cover {
             }
         }
         if (due != 0 || lowest != lowestLimits.getLong(word)) {
-            state.prefetch.beforeValuing(word * Long.SIZE, due);
+            readAhead(word * Long.SIZE, due);
             for (; due != 0; due &= due - 1) {
                 lowest = sooner(lowest, examine(word * Long.SIZE + Long.numberOfTrailingZeros(due)));
             }
             lowestLimits.setLong(word, lowest);
         }
+    }
+
+    private void readAhead(int firstId, long due) {
+        state.prefetch.beforeEstimating(firstId, due);
+        long doubtful = 0;
+        for (long left = due; left != 0; left &= left - 1) {
+            account.moveTo(firstId + Long.numberOfTrailingZeros(left));
+            boolean isClear = account.isFlat() || margin.surelyOutlasts(account, SHORTEST_ESTIMATED_PARTS);
+            doubtful |= isClear ? 0 : Long.lowestOneBit(left);
+        }
+        state.prefetch.beforeValuing(firstId, doubtful);
     }
 
     private static long sooner(long limit, long other) {

@@ -16,6 +16,8 @@ final class Bytes {
     private static final long BASE = UnsafeApi.arrayBaseOffset(byte[].class);
     private static final boolean LITTLE_ENDIAN = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN;
 
+    private static final int LINE = 64;
+
     private Bytes() {}
 
     static long int64(byte[] bytes, long at) {
@@ -49,16 +51,28 @@ final class Bytes {
     }
 
     /** This one does check its bounds. */
-    static void copyWords(DirectBuffer source, int offset, byte[] bytes, int at, int words) {
-        int length = words * Long.BYTES;
-        if ((offset | at) < 0 || offset > source.capacity() - length || at > bytes.length - length) {
+    static void copyLine(DirectBuffer source, int offset, byte[] bytes, int at) {
+        if ((offset | at | source.capacity() - LINE - offset | bytes.length - LINE - at) < 0) {
             throw new IndexOutOfBoundsException();
         }
-        byte[] array = source.byteArray();
-        long from = source.addressOffset() + offset;
-        for (int place = 0; place < length; place += Long.BYTES) {
-            UnsafeApi.putLong(bytes, BASE + at + place, UnsafeApi.getLong(array, from + place));
-        }
+        copyLine(source.byteArray(), source.addressOffset() + offset, bytes, BASE + at);
+    }
+
+    static void copyLine(byte[] source, int offset, byte[] bytes, int at) {
+        copyLine(source, address(source, offset, LINE), bytes, address(bytes, at, LINE));
+    }
+
+    /** Word by word, since a loop takes four times as long. */
+    private static void copyLine(byte[] source, long from, byte[] bytes, long to) {
+        copyFourWords(source, from, bytes, to);
+        copyFourWords(source, from + LINE / 2, bytes, to + LINE / 2);
+    }
+
+    private static void copyFourWords(byte[] source, long from, byte[] bytes, long to) {
+        UnsafeApi.putLong(bytes, to, UnsafeApi.getLong(source, from));
+        UnsafeApi.putLong(bytes, to + 8, UnsafeApi.getLong(source, from + 8));
+        UnsafeApi.putLong(bytes, to + 16, UnsafeApi.getLong(source, from + 16));
+        UnsafeApi.putLong(bytes, to + 24, UnsafeApi.getLong(source, from + 24));
     }
 
     private static long address(byte[] bytes, long at, int length) {

@@ -25,7 +25,7 @@ public class Request {
      */
     public static void copy(DirectBuffer payload, int offset, int length, byte[] bytes, int at) {
         if (length > 0 && length <= MAX_LENGTH && offset <= payload.capacity() - MAX_LENGTH) {
-            Bytes.copyWords(payload, offset, bytes, at, MAX_LENGTH / Long.BYTES);
+            Bytes.copyLine(payload, offset, bytes, at);
         } else if (length > 0) {
             payload.getBytes(offset, bytes, at, length);
         }

@@ -101,9 +101,8 @@ public final class Transcript {
         Bytes.putInt64(to, at + 8L, sequence);
         Bytes.putInt64(to, at + 16L, timeNanos);
         if (length <= SHORT_INPUT) {
-            for (int place = 0; place < SHORT_INPUT; place += Long.BYTES) {
-                Bytes.putInt64(to, (long) at + INPUT_AT + place, Bytes.int64(input, place));
-            }
+            Bytes.putInt64(to, (long) at + INPUT_AT, Bytes.int64(input, 0));
+            Bytes.copyLine(input, Long.BYTES, to, at + INPUT_AT + Long.BYTES);
         } else {
             System.arraycopy(input, 0, to, at + INPUT_AT, length);
         }
