@@ -132,7 +132,11 @@ public final class ReadAhead implements RecordHandler {
             }
             case LiquidateDecoder.TEMPLATE_ID -> {
                 proposal.wrap(payloads, slot + Envelope.HEADER_BYTES, 0, LiquidateDecoder.SCHEMA_VERSION);
-                prefetch.expectLiquidation(proposal.accountId(), proposal.instrumentId(), proposal.counterparties(0));
+                prefetch.expectLiquidation(
+                        proposal.accountId(),
+                        proposal.liquidationCount(),
+                        proposal.instrumentId(),
+                        proposal.counterparties(0));
             }
             default -> prefetch.expectSession(session);
         }

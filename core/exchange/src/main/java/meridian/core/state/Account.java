@@ -20,7 +20,7 @@ public final class Account extends Cursor {
     private static final Column BLOCKED = LAYOUT.inWord(3).unsigned("blocked", Layout.FLAG_BITS);
     private static final Column MAX_OPEN_ORDERS = LAYOUT.inWord(2).unsigned("maxOpenOrders", Layout.ID_BITS);
     private static final Column STALLS = LAYOUT.inWord(3).unsigned("stalls", 3);
-    private static final Column LIQUIDATIONS = LAYOUT.inWord(4).unsigned("liquidationCount", Integer.SIZE);
+    static final Column LIQUIDATIONS = LAYOUT.inWord(4).unsigned("liquidationCount", Integer.SIZE);
     private static final Column MAX_ICEBERGS = LAYOUT.inWord(3).unsigned("maxIcebergs", ICEBERG_BITS);
     private static final Column WITHDRAWALS_FROZEN = LAYOUT.inWord(3).unsigned("withdrawalsFrozen", Layout.FLAG_BITS);
     private static final Column FEE_TIER = LAYOUT.inWord(3).unsigned("feeTier", 4);

@@ -24,9 +24,17 @@ final class AccountsPrefetch {
         ids = new Numbers(capacity);
     }
 
+    /** For one that has been {@link #want}ed. */
     void expect(int account) {
-        if (account > 0 && account <= accounts.highestRow()) {
-            ids.add(account);
+        ids.addIf(mayExist(account) ? 1 : 0, account);
+    }
+
+    private boolean mayExist(int account) {
+        return account > 0 && account <= accounts.highestRow();
+    }
+
+    void want(int account) {
+        if (mayExist(account)) {
             accounts.want(account);
             accounts.renewals.wantWord(Accounts.RENEWAL_WORDS * account);
             accounts.renewals.wantWord(Accounts.RENEWAL_WORDS * (account + 1) - 1);

@@ -2,7 +2,6 @@ package meridian.core.state;
 
 import static meridian.core.store.Table.NONE;
 
-import meridian.core.store.Layout;
 import meridian.core.store.Numbers;
 import meridian.core.store.WantedLines;
 import meridian.protocol.sbe.Side;
@@ -36,6 +35,7 @@ public final class Prefetch {
     private final HoldingsPrefetch holdings;
     private final AccountsPrefetch valued;
     private final SweepPrefetch sweeps;
+    private final LiquidationsPrefetch liquidations;
     private final LevelsPrefetch resting;
     private final LevelsPrefetch moving;
 
@@ -51,8 +51,6 @@ public final class Prefetch {
     /** Of the new orders. */
     private final Numbers books = new Numbers(REQUESTS);
 
-    private final Numbers liquidated = new Numbers(REQUESTS);
-    private final Numbers liquidatedBooks = new Numbers(REQUESTS);
     // The rows of the orders that a request names, and of those that will be met or cancelled unasked.
     private final Numbers named = new Numbers(REQUESTS);
     private final Numbers met = new Numbers(MOST_ORDERS);
@@ -72,6 +70,7 @@ public final class Prefetch {
         holdings = new HoldingsPrefetch(state, REQUESTS + MOST_ORDERS);
         valued = new AccountsPrefetch(state, 2 * REQUESTS);
         sweeps = new SweepPrefetch(state, REQUESTS, MOST_ORDERS);
+        liquidations = new LiquidationsPrefetch(state, valued, sweeps, REQUESTS);
         resting = new LevelsPrefetch(state, REQUESTS);
         moving = new LevelsPrefetch(state, REQUESTS);
     }
@@ -95,11 +94,8 @@ public final class Prefetch {
         prices[place] = price;
     }
 
-    public void expectLiquidation(int account, int instrument, int firstCounterparty) {
-        valued.expect(account);
-        valued.expect(firstCounterparty);
-        liquidated.add(account & (1 << Layout.ID_BITS) - 1);
-        liquidatedBooks.add(instrument);
+    public void expectLiquidation(int account, long liquidationCount, int instrument, int firstCounterparty) {
+        liquidations.expect(account, liquidationCount, instrument, firstCounterparty);
     }
 
     /** For a request that needs no more, such as one that has been shed. */
@@ -110,11 +106,12 @@ public final class Prefetch {
     /** For the requests that are expected. */
     public void run() {
         instruments.touchWhole(books);
-        instruments.touchWhole(liquidatedBooks);
+
         wanted.fetch();
-        if (owners.size() > 1 || liquidated.size > 0) {
-            mostMet = ORDERS * (owners.size() + liquidated.size);
+        if (owners.size() > 1 || liquidations.size() > 0) {
+            mostMet = ORDERS * (owners.size() + liquidations.size());
             owners.findAccounts();
+            liquidations.findAccounts();
             listPlaced();
             step();
             owners.findBuckets();
@@ -127,7 +124,7 @@ public final class Prefetch {
             step();
             touchBooksOfNamed();
             listReplaced();
-            listLiquidated();
+            liquidations.findSweeps();
             owners.clear();
             fetchAroundOrders();
         }
@@ -135,8 +132,6 @@ public final class Prefetch {
         placing.clear();
         changing.clear();
         books.clear();
-        liquidated.clear();
-        liquidatedBooks.clear();
     }
 
     /** After 8 steps, 16, 32 and so on. A walk that then reads twice as many ahead cannot waste much more than it uses. */
@@ -175,6 +170,7 @@ public final class Prefetch {
     /** Likewise, what the exact figures read. */
     public void beforeValuing(int firstAccount, long bits) {
         for (long left = bits; left != 0; left &= left - 1) {
+            valued.want(firstAccount + Long.numberOfTrailingZeros(left));
             valued.expect(firstAccount + Long.numberOfTrailingZeros(left));
         }
         wanted.fetch();
@@ -221,19 +217,6 @@ public final class Prefetch {
         }
         for (int place = 0; place < owners.size(); place++) {
             holdings.expectMargin(owners.account(place));
-        }
-    }
-
-    private void listLiquidated() {
-        for (int index = 0; index < liquidated.size; index++) {
-            long size = valued.size(liquidated.values[index], liquidatedBooks.values[index]);
-            BookSide makers = instruments.peekSide(liquidatedBooks.values[index], size < 0 ? 1 : 0);
-            if (makers != null && size != 0) {
-                long mark = makers.instrument.referencePrice();
-                long mostRoom = mark * (2 * makers.instrument.maintenanceMarginBps() / 5) / Arithmetic.BPS;
-
-                sweeps.expect(makers, mark - makers.signed(mostRoom), Math.abs(size));
-            }
         }
     }
 

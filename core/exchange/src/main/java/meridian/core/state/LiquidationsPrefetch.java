@@ -1,0 +1,71 @@
+package meridian.core.state;
+
+import meridian.core.store.Numbers;
+
+/** The part of a {@link Prefetch} that goes from proposals to the accounts and the sweeps of those that will act. */
+final class LiquidationsPrefetch {
+    private final Accounts accounts;
+    private final Instruments instruments;
+    private final AccountsPrefetch valued;
+    private final SweepPrefetch sweeps;
+
+    // For each proposal.
+    private final Numbers books;
+    private final int[] ids;
+    private final long[] counts;
+    private final int[] counterparties;
+
+    LiquidationsPrefetch(State state, AccountsPrefetch valued, SweepPrefetch sweeps, int capacity) {
+        this.accounts = state.accounts;
+        this.instruments = state.instruments;
+        this.valued = valued;
+        this.sweeps = sweeps;
+        books = new Numbers(capacity);
+        ids = new int[capacity];
+        counts = new long[capacity];
+        counterparties = new int[capacity];
+    }
+
+    void expect(int account, long liquidationCount, int book, int firstCounterparty) {
+        if (account > 0 && account <= accounts.highestRow()) {
+            valued.want(account);
+            valued.want(firstCounterparty);
+            ids[books.size] = account;
+            counts[books.size] = liquidationCount;
+            counterparties[books.size] = firstCounterparty;
+            books.add(book);
+        }
+    }
+
+    int size() {
+        return books.size;
+    }
+
+    /** Each risk replica proposes the same, so about half come too late. */
+    void findAccounts() {
+        int all = books.size;
+        books.clear();
+        for (int index = 0; index < all; index++) {
+            if (accounts.peek(ids[index], Account.LIQUIDATIONS) == counts[index]) {
+                valued.expect(ids[index]);
+                valued.expect(counterparties[index]);
+                ids[books.size] = ids[index];
+                books.add(books.values[index]);
+            }
+        }
+        instruments.touchWhole(books);
+    }
+
+    void findSweeps() {
+        for (int index = 0; index < books.size; index++) {
+            long size = valued.size(ids[index], books.values[index]);
+            BookSide makers = instruments.peekSide(books.values[index], size < 0 ? 1 : 0);
+            if (makers != null && size != 0) {
+                long mark = makers.instrument.referencePrice();
+                long mostRoom = mark * (2 * makers.instrument.maintenanceMarginBps() / 5) / Arithmetic.BPS;
+                sweeps.expect(makers, mark - makers.signed(mostRoom), Math.abs(size));
+            }
+        }
+        books.clear();
+    }
+}
