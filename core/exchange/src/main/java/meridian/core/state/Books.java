@@ -66,9 +66,9 @@ public final class Books {
     }
 
     long enqueue(BookSide side, Order order) {
-        int joined = levels.occupy(side.use(side.rung(order.price())), side.bestLevel());
-        long best = side.bestPrice();
-        if (!side.reaches(best, order.price()) || best == 0) {
+        boolean isBest = !side.reaches(side.bestPrice(), order.price()) || side.bestPrice() == 0;
+        int joined = levels.occupy(side.use(side.rung(order.price())), isBest ? side.bestLevel() : NONE);
+        if (isBest) {
             side.setBest(order.price(), joined);
         }
         int last = level.moveTo(joined).append(order.row());

@@ -24,7 +24,9 @@ final class LevelsPrefetch {
     }
 
     /** All must come before the first step. */
-    void expect(long rung) {
+    void expect(BookSide side, long price) {
+        long rung = side.rung(price);
+        levels.wantIf((int) (side.signed(side.bestPrice() - price) >>> (Long.SIZE - 1)), Levels.page(side.bestLevel()));
         rungs[count] = rung;
         found[count++] = levels.chains().wantHead(Chains.hash(Levels.pageKey(rung)));
     }

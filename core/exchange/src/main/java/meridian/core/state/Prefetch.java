@@ -264,7 +264,7 @@ public final class Prefetch {
             sweeps.expect(side.opposite(), price, quantity);
             return true;
         }
-        levels.expect(side.rung(price));
+        levels.expect(side, price);
         return false;
     }
 

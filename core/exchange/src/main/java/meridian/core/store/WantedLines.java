@@ -12,25 +12,26 @@ public final class WantedLines {
 
     private final long[][] slabs = new long[Slabs.FLAT ? 0 : CAPACITY][];
     private final long[] offsets = new long[CAPACITY];
-    private int size;
+    private long size;
 
     /** Keeps the compiler from dropping the loads. */
     long touched;
 
     void addIf(int wanted, long[] slab, long offset) {
-        int place = size & CAPACITY - 1;
+        long place = size & (CAPACITY - 1);
         if (!Slabs.FLAT) {
-            slabs[place] = slab;
+            slabs[(int) place] = slab;
         }
-        UnsafeApi.putLong(Objects.requireNonNull(offsets), FIRST + (long) place * Long.BYTES, offset);
+        UnsafeApi.putLong(Objects.requireNonNull(offsets), FIRST + place * Long.BYTES, offset);
         size = place + wanted;
     }
 
     /** Starts bringing them all into the cache, and forgets them. */
     public void fetch() {
         // The shorter this loop, the more of its loads the processor has under way at once.
+        int count = (int) size;
         long sum = 0;
-        for (int place = 0; place < size; place++) {
+        for (int place = 0; place < count; place++) {
             sum += Words.load(Slabs.FLAT ? null : Objects.requireNonNull(slabs[place]), offsets[place], 0);
         }
         touched = sum;
