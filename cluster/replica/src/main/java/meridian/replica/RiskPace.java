@@ -13,14 +13,17 @@ public final class RiskPace {
     private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(50);
     /** A pace is what has been applied in this many. */
     private static final int SAMPLES = 40;
-    /** Longer than the collection of a heap, which must hold nobody up. */
-    private static final int SLACK_SAMPLES = 8;
+    /** With the desks' own allowance, no order waits for one that holds its distance at up to 1.5 s. */
+    private static final int SLACK_SAMPLES = 24;
+
+    private static final int RECENT_SAMPLES = 8;
 
     private static final class Progress {
         final int nodeId;
         final long[] before = new long[SAMPLES];
         long claimed;
         long applied;
+        long slack;
         /** The fastest one's, when this one last kept nobody waiting. */
         long freePace;
 
@@ -29,10 +32,6 @@ public final class RiskPace {
 
         Progress(int nodeId) {
             this.nodeId = nodeId;
-        }
-
-        long slack() {
-            return freePace * SLACK_SAMPLES / SAMPLES;
         }
     }
 
@@ -73,7 +72,7 @@ public final class RiskPace {
         long slowest = fastest;
         for (int index = 0; index < replicas.size(); index++) {
             Progress replica = replicas.get(index);
-            slowest = replica.awaited ? Math.min(slowest, replica.applied + replica.slack()) : slowest;
+            slowest = replica.awaited ? Math.min(slowest, replica.applied + replica.slack) : slowest;
         }
         return slowest;
     }
@@ -81,14 +80,15 @@ public final class RiskPace {
     private void sample() {
         long pace = fastest - fastestBefore[oldest];
         for (Progress replica : replicas) {
+            replica.slack = slackOf(replica);
             long behind = fastest - replica.applied;
-            if (replica.awaited && behind > replica.slack()) {
+            if (replica.awaited && behind > replica.slack) {
                 replica.awaited = 3 * (replica.applied - replica.before[oldest]) >= 2 * replica.freePace
                         && behind <= Math.max(pace, replica.freePace)
                         && !fallsAway(replica);
             } else {
                 replica.freePace = pace;
-                replica.awaited |= behind <= replica.slack();
+                replica.awaited |= behind <= replica.slack;
             }
             replica.before[oldest] = replica.applied;
         }
@@ -96,9 +96,20 @@ public final class RiskPace {
         oldest = (oldest + 1) % SAMPLES;
     }
 
+    /** Admission takes a second to bite, so one that is losing ground has less. */
+    private long slackOf(Progress replica) {
+        long ofFastest = fastest - fastestBefore[ago(SLACK_SAMPLES)];
+        long lost = Math.max(0, ofFastest - (replica.applied - replica.before[ago(SLACK_SAMPLES)]));
+        return Math.max(0, ofFastest - 2 * lost);
+    }
+
+    private int ago(int samples) {
+        return (oldest + SAMPLES - samples) % SAMPLES;
+    }
+
     /** A pace is slow to show a sudden fault, and orders would wait meanwhile. */
     private boolean fallsAway(Progress replica) {
-        int lately = (oldest + SAMPLES - SLACK_SAMPLES) % SAMPLES;
+        int lately = ago(RECENT_SAMPLES);
         return 5 * (replica.applied - replica.before[lately]) < 2 * (fastest - fastestBefore[lately]);
     }
 }

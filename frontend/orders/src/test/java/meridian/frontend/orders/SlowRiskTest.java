@@ -73,6 +73,21 @@ class SlowRiskTest {
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
+    /** As after a snapshot, on a machine that has just enough speed. */
+    @Test
+    void noOrderWaitsForOneThatHasLostASecondAndHoldsItsDistance() {
+        startRisk(20);
+        RiskReplica saving = startRisk(20);
+        crowd.trade(15, 2_000);
+        saving.replica.recordsPerCycle = 12;
+        crowd.trade(15, 4_500);
+        saving.replica.recordsPerCycle = 15;
+        crowd.trade(15, 3_000);
+
+        assertThat(saving.worstLagMillis).isBetween(800L, 2_000L);
+        assertThat(crowd.worstWaitMillis()).isLessThan(50);
+    }
+
     @Test
     void oneThatGoesOnGettingSlowerIsGivenUp() {
         startRisk(20);
