@@ -1,12 +1,13 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A {@link Ranking} takes a pass over every position, so it is made only on demand, in steps, and in one pass with all others that
- * are wanted. While any is in use, all are made again each second. One that is missing meanwhile has a shorter pass.
+ * are wanted. While any is in use, all of its sign are made again each second. One that is missing meanwhile has a shorter pass.
  */
 final class DeleveragingQueues {
     private static final long RENEW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -55,7 +56,11 @@ final class DeleveragingQueues {
     private long restNanos;
     private long renewedAtNanos;
     private boolean anyIsMissing;
-    private boolean anyIsOld;
+    /** Of the signs whose rankings are to be renewed: 1 for the shorts, and 2 for the longs. */
+    private int oldSigns;
+
+    private final BitSet accountsInPass = new BitSet();
+    private int touchedAhead;
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -88,7 +93,7 @@ final class DeleveragingQueues {
         side.missing = !usable;
         if (scored[index] == null) {
             anyIsMissing |= !usable;
-            anyIsOld |= usable && nowNanos - side.madeAtNanos > renewAfterNanos;
+            oldSigns |= usable && nowNanos - side.madeAtNanos > renewAfterNanos ? signOf(index) : 0;
         }
         return usable ? side.ranking : null;
     }
@@ -104,7 +109,7 @@ final class DeleveragingQueues {
     }
 
     void step(long nowNanos) {
-        boolean renews = anyIsOld && nowNanos - renewedAtNanos >= RENEW_NANOS;
+        boolean renews = oldSigns != 0 && nowNanos - renewedAtNanos >= RENEW_NANOS;
         if (sidesInPass.isEmpty() && nowNanos - passAtNanos >= ((anyIsMissing || renews) ? restNanos : KEEP_NANOS)) {
             beginPass(nowNanos, renews);
         }
@@ -120,35 +125,46 @@ final class DeleveragingQueues {
         passAtNanos = nowNanos;
         renewedAtNanos = renews ? nowNanos : renewedAtNanos;
         restNanos = 0;
-        nextAccountId = 1;
+        touchedAhead = 0;
+        accountsInPass.clear();
+        int signs = 0;
         for (int index = 0; index < sides.length; index++) {
             Side side = sides[index];
             if (side != null && nowNanos - side.askedAtNanos > KEEP_MEMORY_NANOS) {
                 sides[index] = null;
-            } else if (side != null && (side.missing || renews)) {
+            } else if (side != null && (side.missing || (renews && (oldSigns & signOf(index)) != 0))) {
                 scored[index] = side.holders;
                 sidesInPass.add(BookSide.at(index));
+                if ((signs & signOf(index)) == 0) {
+                    signs |= signOf(index);
+                    accountsInPass.or(holdings.everHeld(BookSide.at(index).sign()));
+                }
             }
         }
         anyIsMissing = false;
-        anyIsOld &= !renews;
+        oldSigns = renews ? 0 : oldSigns;
+        nextAccountId = accountsInPass.nextSetBit(0);
     }
 
-    /** Returns whether all have been. An ID without a position counts for a sixteenth of a row. */
+    private static int signOf(int sideIndex) {
+        return BookSide.at(sideIndex).sign() > 0 ? 2 : 1;
+    }
+
+    /** Returns whether all have been. */
     private boolean scoreSome() {
-        for (int work = 0; work < 16 * ROWS_PER_STEP && nextAccountId <= holdings.highestAccountId(); ) {
-            if (nextAccountId % GROUP == 0) {
-                for (int id = nextAccountId; id < nextAccountId + GROUP; id++) {
+        for (int rows = 0; rows < ROWS_PER_STEP && nextAccountId >= 0; rows++, touchedAhead--) {
+            if (touchedAhead == 0) {
+                for (int id = nextAccountId; id >= 0 && touchedAhead < GROUP; id = accountsInPass.nextSetBit(id + 1)) {
                     touched += holdings.touch(id, 0);
+                    touchedAhead++;
                 }
             }
-            int accountId = nextAccountId++;
-            int rows = holdings.plainlyHoldsNone(accountId, sidesInPass)
+            rows += holdings.plainlyHoldsNone(nextAccountId, sidesInPass)
                     ? sidesInPass.size()
-                    : holdings.score(accountId, scored);
-            work += 1 + 16 * rows;
+                    : holdings.score(nextAccountId, scored);
+            nextAccountId = accountsInPass.nextSetBit(nextAccountId + 1);
         }
-        return nextAccountId > holdings.highestAccountId();
+        return nextAccountId < 0;
     }
 
     private void endPass(long nowNanos) {

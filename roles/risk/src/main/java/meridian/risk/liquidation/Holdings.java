@@ -1,6 +1,7 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import meridian.core.Core;
@@ -23,6 +24,8 @@ final class Holdings {
     private final IntConsumer onChanged;
     private final IntConsumer onLiquidated;
 
+    private final BitSet everLong = new BitSet();
+    private final BitSet everShort = new BitSet();
     private int changingId;
     /** Whether there may be a position on a perpetual that has just been listed. */
     private boolean lacksPrices;
@@ -54,6 +57,9 @@ final class Holdings {
         int slot = positions.slotOf(Positions.instrumentIdOf(key));
         if (accounts.cushion(changingId) > 0) {
             takeFromCushion(estimate.worstLoss(positions, slot, key, size, cost, paidFundingIndex));
+        }
+        if (size != 0) {
+            everHeld(size).set(changingId);
         }
         positions.put(slot, key, size, cost, paidFundingIndex);
     }
@@ -96,6 +102,11 @@ final class Holdings {
     /** Null for a moment after it has been listed. Until then its positions do not count. */
     Perpetual perpetual(int instrumentId) {
         return perpetuals[instrumentId];
+    }
+
+    /** The accounts that have ever had a position of this sign, on any perpetual. */
+    BitSet everHeld(long sign) {
+        return sign > 0 ? everLong : everShort;
     }
 
     int highestAccountId() {

@@ -13,6 +13,7 @@ final class PairHeap {
 
     private long[] pairs = new long[0];
     private int size;
+    private int ordered;
 
     int size() {
         return size;
@@ -23,7 +24,7 @@ final class PairHeap {
     }
 
     void clear() {
-        size = 0;
+        ordered = size = 0;
     }
 
     void makeRoomFor(int entries) {
@@ -32,23 +33,37 @@ final class PairHeap {
         }
     }
 
-    void add(long key, long value) {
-        makeRoomFor(size + 1);
-        int at = size++;
+    private void order() {
+        for (; ordered < size; ordered++) {
+            raise(ordered, pairs[2 * ordered], pairs[2 * ordered + 1]);
+        }
+    }
+
+    private void raise(int from, long key, long value) {
+        int at = from;
         for (int parent; at > 0 && key - pairs[2 * (parent = (at - 1) / CHILDREN)] < 0; at = parent) {
             put(at, pairs[2 * parent], pairs[2 * parent + 1]);
         }
         put(at, key, value);
     }
 
+    /** Many are never wanted, so they are put in order only when the first is. */
+    void add(long key, long value) {
+        makeRoomFor(size + 1);
+        put(size++, key, value);
+    }
+
     long firstKey() {
+        order();
         return pairs[0];
     }
 
     /** Returns its value. */
     long removeFirst() {
+        order();
         long first = pairs[1];
-        long lastKey = pairs[2 * --size];
+        ordered = --size;
+        long lastKey = pairs[2 * size];
         int at = 0;
         for (int child; (child = lowestChild(at)) < size && pairs[2 * child] - lastKey < 0; at = child) {
             put(at, pairs[2 * child], pairs[2 * child + 1]);
@@ -59,7 +74,7 @@ final class PairHeap {
 
     void retainValues(LongPredicate wanted) {
         int before = size;
-        size = 0;
+        ordered = size = 0;
         for (int at = 0; at < before; at++) {
             if (wanted.test(pairs[2 * at + 1])) {
                 add(pairs[2 * at], pairs[2 * at + 1]);
