@@ -43,6 +43,7 @@ public class RiskCosts implements Proposer {
     static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     final Core core = new Core(CoreOutput.toNobody());
+    final meridian.core.store.CopyMemory memory = new meridian.core.store.CopyMemory();
     final ReadAhead readAhead = core.readingAhead(core::decide);
     final Queue<Runnable> looks = new ArrayDeque<>(), answers = new ArrayDeque<>();
     final Thread deciding = Thread.currentThread(), role = new Thread(this::serve, "role");
@@ -115,6 +116,9 @@ public class RiskCosts implements Proposer {
         }
         if (timeNanos - reportedNanos >= REPORT_NANOS) {
             report();
+            if (measured && System.getProperty("save") != null) {
+                save();
+            }
         }
         began = THREADS.getCurrentThreadCpuTime();
     }
@@ -130,6 +134,27 @@ public class RiskCosts implements Proposer {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    void save() {
+        memory.keep(System.getProperty("save").equals("ready") ? core.stateBytes() / 8 * 7 : 0);
+        var frozen = core.freeze(memory);
+        new Thread(() -> {
+            try (frozen) {
+                long[] copied = {0};
+                frozen.writeSnapshot(new java.io.OutputStream() {
+                    public void write(int one) {}
+
+                    public void write(byte[] bytes, int offset, int length) {
+                        copied[0] = copied[0] == 0 ? THREADS.getCurrentThreadCpuTime() : copied[0];
+                    }
+                });
+                System.out.printf("copied %d of %d MB in %d ms of a processor, and saved them in %d%n", memory.heldBytes() >> 20, core.stateBytes() >> 20,
+                        copied[0] / 1_000_000, THREADS.getCurrentThreadCpuTime() / 1_000_000);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }).start();
     }
 
     void report() {

@@ -53,7 +53,7 @@ final class Saving {
             Core core = follower.core();
             copying = writer.isWriting()
                     ? null
-                    : writer.save(follower.publishing().stampAt(core.sequence()), core::freeze);
+                    : writer.save(follower.publishing().stampAt(core.sequence()), () -> core.freeze(writer.memory()));
         } else if (copying.isDone()) {
             Throwable damage = copying.handle((done, failure) -> failure).join();
             copying = null;

@@ -18,6 +18,7 @@ import meridian.replica.lineage.StampedFiles;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
+import meridian.replica.snapshot.CopyReserve;
 import meridian.replica.snapshot.SavedState;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotLoader;
@@ -45,6 +46,7 @@ final class Snapshotting {
     private final ArchiveClock archiveClock;
     private final SnapshotOnDemand onDemand;
     private final SnapshotSchedule schedule;
+    private final CopyReserve reserve;
     private final SnapshotTurns turns;
     private final LongSupplier needsHistoryAfter;
     private final BooleanSupplier mayServe;
@@ -77,6 +79,7 @@ final class Snapshotting {
         schedule = new SnapshotSchedule(
                 node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES),
                 TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S)));
+        reserve = new CopyReserve(writer.memory(), schedule, node.background());
         onDemand = new SnapshotOnDemand(schedule.everyMessages());
         turns = new SnapshotTurns(node, peers);
         node.admin().gauge("snapshot", "The newest snapshot that this process has written", writer::published);
@@ -149,6 +152,9 @@ final class Snapshotting {
         }
         replay.poll(nowNanos, coreStart, oldestRecord, progress.current(nowNanos));
         CoreSummary core = follower.summary();
+        if (progress.current(nowNanos)) {
+            reserve.poll(core.sequence(), core.timeNanos(), core.stateBytes());
+        }
         long marker = core.lastMarker();
         int proposer = core.lastMarkerProposer();
         boolean passedOver = proposer != 0 && !turns.savesMarkerOf(proposer);
@@ -190,6 +196,7 @@ final class Snapshotting {
 
     void abandon() {
         onDemand.giveUp();
+        reserve.release();
         outputs.close();
     }
 }

@@ -14,6 +14,7 @@ import meridian.core.snapshot.NamedTables;
 import meridian.core.snapshot.SavedColumns;
 import meridian.core.snapshot.Snapshot;
 import meridian.core.state.State;
+import meridian.core.store.CopyMemory;
 import meridian.core.store.Damage;
 import meridian.core.store.Scrub;
 import meridian.core.store.SpareSlabs;
@@ -307,7 +308,11 @@ public final class Core extends ExchangeView implements RecordHandler {
 
     /** Takes a few milliseconds, however large the state. Trading is a little slower until the result is written or closed. */
     public FrozenState freeze() {
-        return new FrozenState(state.store, savedColumns(), chain());
+        return freeze(new CopyMemory());
+    }
+
+    public FrozenState freeze(CopyMemory memory) {
+        return new FrozenState(state.store, savedColumns(), chain(), memory);
     }
 
     private SavedColumns savedColumns() {

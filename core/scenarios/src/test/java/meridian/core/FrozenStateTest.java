@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
 import meridian.core.snapshot.FrozenState;
+import meridian.core.store.CopyMemory;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,12 +136,14 @@ class FrozenStateTest {
     void twoCopiesThatAreWrittenWhileTheCoreTradesEachGiveTheSnapshotOfTheirMoment() throws Exception {
         Crowd crowd = new Crowd(BOOKS);
         IntConsumer trade = largeMarket(crowd);
+        CopyMemory memory = new CopyMemory();
+        memory.keep(crowd.core.stateBytes());
         for (int round = 0; round < 3; round++) {
             byte[] expectedFirst = Cores.snapshot(crowd.core);
-            FutureTask<byte[]> first = writing(crowd.core.freeze());
+            FutureTask<byte[]> first = writing(crowd.core.freeze(memory));
             trade.accept(2_000);
             byte[] expectedSecond = Cores.snapshot(crowd.core);
-            FutureTask<byte[]> second = writing(crowd.core.freeze());
+            FutureTask<byte[]> second = writing(crowd.core.freeze(memory));
 
             new Thread(second).start();
             new Thread(first).start();
@@ -151,6 +154,8 @@ class FrozenStateTest {
             assertThat(Arrays.mismatch(first.get(), expectedFirst)).isEqualTo(-1);
             assertThat(Arrays.mismatch(second.get(), expectedSecond)).isEqualTo(-1);
         }
+        memory.keep(0);
+        assertThat(memory.heldBytes()).isZero();
     }
 
     @Test

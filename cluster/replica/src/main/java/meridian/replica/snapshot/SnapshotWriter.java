@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import meridian.core.snapshot.FrozenState;
+import meridian.core.store.CopyMemory;
 import meridian.platform.Node;
 import meridian.replica.lineage.Stamp;
 
@@ -22,6 +23,7 @@ public final class SnapshotWriter {
 
     private final Node node;
     private final SnapshotStore store;
+    private final CopyMemory memory = new CopyMemory();
     private final SnapshotSources sources;
     private final Queue<Draft> drafts = new ArrayDeque<>();
     private Kept kept;
@@ -60,6 +62,10 @@ public final class SnapshotWriter {
             node.admin().event("snapshot_failed", sequence, e.toString());
             return Optional.empty();
         }
+    }
+
+    public CopyMemory memory() {
+        return memory;
     }
 
     /** Whether a copy is still on its way to the disk. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.core.store.CopyMemory;
 import meridian.core.store.FrozenTable;
 import meridian.core.store.Store;
 
@@ -15,13 +16,12 @@ public final class FrozenState implements AutoCloseable {
     private final long chain;
 
     /** Throws if a small table is damaged. A large one's rows are checked as they are written. */
-    public FrozenState(Store store, SavedColumns saved, long chain) {
-
+    public FrozenState(Store store, SavedColumns saved, long chain, CopyMemory memory) {
         this.saved = saved;
         this.hash = store.hash();
         this.chain = chain;
         try {
-            store.savedTables().forEach(table -> tables.add(new FrozenTable(table)));
+            store.savedTables().forEach(table -> tables.add(new FrozenTable(table, memory)));
         } catch (RuntimeException | OutOfMemoryError e) {
             close();
             throw e;

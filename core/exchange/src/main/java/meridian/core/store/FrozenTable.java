@@ -3,7 +3,6 @@ package meridian.core.store;
 import static meridian.core.store.Invariant.invariant;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -25,6 +24,7 @@ public final class FrozenTable implements Records, AutoCloseable {
     private final int width;
     private final int highestRow;
     private final RowOrder order;
+    private final CopyMemory source;
     private final ByteBuffer[] memory;
     private final LongBuffer[] slabs;
     /** The row that was read last. */
@@ -40,7 +40,8 @@ public final class FrozenTable implements Records, AutoCloseable {
     private int loaded = -1;
 
     /** For the thread that owns the table. */
-    public FrozenTable(Table table) {
+    public FrozenTable(Table table, CopyMemory source) {
+        this.source = source;
         this.table = table;
         name = table.name();
         columns = table.columns().toArray(Column[]::new);
@@ -53,7 +54,7 @@ public final class FrozenTable implements Records, AutoCloseable {
         originals =
                 IntStream.range(0, memory.length).mapToObj(table::slabOrNull).toArray(long[][]::new);
         if (order != null && memory.length > MOST_SLABS_AT_ONCE) {
-            undoLog = table.beginUndoLog();
+            undoLog = table.beginUndoLog(source);
             return;
         }
         try {
@@ -78,7 +79,7 @@ public final class FrozenTable implements Records, AutoCloseable {
             long[] slab = originals[index];
             if (slab != null) {
                 int used = Math.min(Slabs.WORDS, (highestRow + 1) * width - index * Slabs.WORDS);
-                memory[index] = ByteBuffer.allocateDirect(used * Long.BYTES).order(ByteOrder.nativeOrder());
+                memory[index] = source.take(used * Long.BYTES);
                 slabs[index] = memory[index].asLongBuffer();
                 table.copy(slab, index, BufferUtil.address(memory[index]), memory[index].capacity());
             }
@@ -180,8 +181,11 @@ public final class FrozenTable implements Records, AutoCloseable {
         if (undoLog != null) {
             undoLog.close();
         }
-        for (ByteBuffer slab : memory) {
-            BufferUtil.free(slab);
+        for (int index = 0; index < memory.length; index++) {
+            if (memory[index] != null) {
+                source.giveBack(memory[index]);
+                memory[index] = null;
+            }
         }
         if (rows != null) {
             rows.close();

@@ -148,8 +148,8 @@ public abstract class Table extends Rows implements Records {
         return slab(row, width);
     }
 
-    final UndoLog beginUndoLog() {
-        undoLog = new UndoLog(width, highestRow(), undoLog, store);
+    final UndoLog beginUndoLog(CopyMemory memory) {
+        undoLog = new UndoLog(width, highestRow(), undoLog, store, memory);
         return undoLog;
     }
 

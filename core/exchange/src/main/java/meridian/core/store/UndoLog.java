@@ -1,20 +1,17 @@
 package meridian.core.store;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.BufferUtil;
 
 /** Each row as it was when a table was frozen, for the rows that the core has used since. It ends once the table has been copied. */
 final class UndoLog {
-    private static final int CHUNK_BYTES = 1 << 18;
-
     /** Of a copy that was frozen before this one. For the core's thread. */
     private UndoLog earlier;
 
     private final Store store;
+    private final CopyMemory memory;
     private final int width;
     private final int highestRow;
     private final BitSet logged = new BitSet();
@@ -26,7 +23,8 @@ final class UndoLog {
         void setWord(int index, long value);
     }
 
-    UndoLog(int width, int highestRow, UndoLog earlier, Store store) {
+    UndoLog(int width, int highestRow, UndoLog earlier, Store store, CopyMemory memory) {
+        this.memory = memory;
         this.store = store;
         store.countCopies(1);
         this.width = width;
@@ -52,7 +50,7 @@ final class UndoLog {
         }
         if (chunks.isEmpty() || chunks.get(chunks.size() - 1).remaining() < Integer.BYTES + width * Long.BYTES) {
             try {
-                chunks.add(ByteBuffer.allocateDirect(CHUNK_BYTES).order(ByteOrder.nativeOrder()));
+                chunks.add(memory.take(CopyMemory.SLAB_BYTES));
             } catch (OutOfMemoryError e) {
                 end(); // That costs the snapshot, and not the core.
                 return;
@@ -82,7 +80,7 @@ final class UndoLog {
 
     void close() {
         end();
-        chunks.forEach(BufferUtil::free);
+        chunks.forEach(memory::giveBack);
         chunks.clear();
     }
 
