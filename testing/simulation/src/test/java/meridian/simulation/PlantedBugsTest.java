@@ -109,10 +109,10 @@ class PlantedBugsTest {
                 "",
                 "view of book"),
         PASSWORD_CHECKED_ONLY_ONCE(
-                "frontend/orders",
-                "frontend/orders/Sessions",
-                "if (!standing.verdict().admits())",
-                "if (false)",
+                "core/exchange",
+                "core/admin/Members",
+                "session.isDisabled() || !passwordStands",
+                "false",
                 "lost its access"),
         ANSWER_BEFORE_CERTIFICATION(
                 "cluster/replica",
