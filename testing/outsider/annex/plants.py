@@ -46,6 +46,7 @@ PLANTS = [
     Plant("it rejects the repeat of an order", "false-rejection", "answer", {"retCode": 110_072}, {"retCode": 170_131, "sent": lambda at: at + SECOND}),
     Plant("it confirms a cancel that failed", "not-cancelled", "answer", {"verb": "cancel"}, {"retCode": 0, "result": {"orderId": ""}}),
     Plant("it does not find an order that it has confirmed", "wrong-read", "answer", {"verb": "realtime"}, {"result": {"list": []}}),
+    Plant("it carries out a replay", "replay-acted", "replay", {"verb": "amend"}, {"retCode": 0}),
     Plant("a private stream lacks fills", "stream-gap", "stream", {"topic": "execution"}, {"data": lambda fills: fills[:1]}),
     Plant("it repeats changes of orders", "stream-gap", "stream", {"topic": "order"}, {"data": lambda orders: orders + orders[3:4]}),
     Plant("FIX reports another price", "wrong-report", "fix report", {"150": "F"}, {"31": "1"}),

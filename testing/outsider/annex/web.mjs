@@ -59,9 +59,16 @@ async function bySignedRequest(account, server, verb, fields) {
   const payload = reads ? `${new URLSearchParams(fields)}` : JSON.stringify(fields);
   const headers = { 'X-BAPI-API-KEY': account.key, 'X-BAPI-TIMESTAMP': timestamp, 'X-BAPI-RECV-WINDOW': '5000',
     'X-BAPI-SIGN': sign(account, `${timestamp}${account.key}5000${payload}`), 'Content-Type': 'application/json' };
-  const answer = await fetch(`http://${servers[server]}/v5/order/${verb}${reads ? `?${payload}` : ''}`, reads ? { headers } : { headers, method: 'POST', body: payload });
-  const text = await answer.text();
-  return { status: answer.status, ...(text.startsWith('{') ? JSON.parse(text) : { text }) };
+  const sendTo = async (target) => {
+    const answer = await fetch(`http://${servers[target]}/v5/order/${verb}${reads ? `?${payload}` : ''}`, reads ? { headers } : { headers, method: 'POST', body: payload });
+    const text = await answer.text();
+    return { status: answer.status, ...(text.startsWith('{') ? JSON.parse(text) : { text }) };
+  };
+  const first = await sendTo(server);
+  if (!reads && isDefinite(first) && !random(5)) {
+    sleep(random(4000)).then(() => sendTo(random(2))).then((again) => record('replay', account.id, { verb, first: first.retCode, ...again }), () => {});
+  }
+  return first;
 }
 
 async function byWebSocket(account, server, verb, fields) {

@@ -11,6 +11,7 @@ from once import Change, Once
 from record import Record
 
 DUPLICATE, UNKNOWN, TOO_MANY, HISTORY_LOST = 110_072, 170_007, 10_006, 10_016
+ANSWERS_TO_A_REPLAY = 10_002, DUPLICATE, UNKNOWN, TOO_MANY, HISTORY_LOST
 CHANGES = {"create": "entered", "amend": "replaced", "cancel": "cancelled"}
 RETRIED_BY_CCXT_USERS = ("RequestTimeout", "NetworkError", "ExchangeNotAvailable", "RateLimitExceeded", "InvalidNonce")
 
@@ -49,6 +50,9 @@ class WebAnswers:
             (self.on_read if answer["verb"] == "realtime" else self.on_outcome)(answer)
         for entry in self.record.entries["answer"] + self.record.entries["stream refused"]:
             self.record.expect(entry["message"].get("retCode") != HISTORY_LOST or self.record.may_give_up_records, "loss-invented", entry)
+        for entry in self.record.entries["replay"]:
+            self.record.counts["web replays"] += 1
+            self.record.expect(entry["message"].get("retCode", UNKNOWN) in ANSWERS_TO_A_REPLAY, "replay-acted", self.record.where(entry["at"]), entry)
         connections: dict[int, list[Message]] = defaultdict(list)
         for entry in self.record.entries["stream"]:
             connections[entry["number"]].append(entry)

@@ -170,8 +170,14 @@ def all_sequencers_lose_their_disks(trial, cluster, network):
 
 @act()
 def archive_fills(trial, cluster, network):
+    def size(path):
+        try:
+            return path.stat().st_size
+        except FileNotFoundError:
+            return 0
+
     def megabytes():
-        return min(sum(path.stat().st_size for path in node.directory.glob("output/*") if path.exists()) for node in cluster("risk")) >> 20
+        return min(sum(map(size, node.directory.glob("output/*"))) for node in cluster("risk")) >> 20
 
     wanted = max(8, megabytes()) + 8
     await_that("the archives to outgrow their size", lambda: megabytes() < wanted)
