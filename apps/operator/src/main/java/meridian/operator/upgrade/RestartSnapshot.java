@@ -29,8 +29,9 @@ record RestartSnapshot(Cluster cluster, NodeConfig replica) {
             return;
         }
         try {
-            cluster.action(sources.get(0).node(), "snapshot", Map.of());
-            Await.until("a snapshot", PATIENCE, () -> whyNoStartAfter(now));
+            NodeConfig writer = sources.get(0).node();
+            cluster.action(writer, "snapshot", Map.of());
+            Await.until("a snapshot", PATIENCE, () -> whyNoStartAfter(now, writer));
         } catch (OperatorException none) {
             if (Thread.currentThread().isInterrupted()) {
                 throw none;
@@ -38,10 +39,12 @@ record RestartSnapshot(Cluster cluster, NodeConfig replica) {
         }
     }
 
-    private Optional<String> whyNoStartAfter(long sequence) {
+    private Optional<String> whyNoStartAfter(long sequence, NodeConfig writer) {
         List<NodeStatus> sources = sources();
         return Await.unless(
-                sources.isEmpty() || sequence - newestStart(sources) < WORTHWHILE_RECORDS, "it is not written yet");
+                sources.stream().noneMatch(source -> source.node().equals(writer))
+                        || sequence - newestStart(sources) < WORTHWHILE_RECORDS,
+                "it is not written yet");
     }
 
     /** A snapshotter must save its own: it goes on from where its archive ends, which it cuts only at its own snapshots. */

@@ -16,6 +16,7 @@ import meridian.harness.traffic.Timeline;
 import meridian.harness.watch.Findings;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
 import meridian.reference.check.Evidence;
 import meridian.reference.check.Verdict;
@@ -41,6 +42,9 @@ record Observations(
         lagJudge.judge(monitor.riskDelays(), findings);
         TimeLimits limits = new TimeLimits(startNanos, findings);
         limits.judgeRecoveries(faults.outages(), outcomes, workload.restingOrders());
+        if (workload.has(Fault.Action.ROLL)) {
+            limits.judgeChanges(outcomes, new Timeline(workload.phases()).endNanos());
+        }
         if (verdict.violationCounts().isEmpty()) {
             limits.judgeLoad(measurements.worstWaitsMicros(), evidence.outages());
         }

@@ -3,13 +3,24 @@ package meridian.harness.fault;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import meridian.harness.load.Measurements;
 import meridian.harness.watch.Findings;
+import meridian.harness.workload.Fault.Action;
 import meridian.reference.check.Evidence.Outage;
 import meridian.reference.check.TwoSeconds;
 
 /** Closes the two ways in which a run with long waits could otherwise pass: a long outage, and a load that sent late. */
 public final class TimeLimits {
+    private static final Set<Action> CHANGES = Set.of(
+            Action.ROLL,
+            Action.ROLL_BACK_BINARIES,
+            Action.UPGRADE,
+            Action.ROLLBACK,
+            Action.ACTIVATE_VERSION,
+            Action.ROLL_BACK_VERSION,
+            Action.FINALISE_VERSION);
+
     private static final Duration RECOVERY = Duration.ofSeconds(15);
     /** For loading a snapshot and replaying what came after it. */
     private static final Duration RECOVERY_PER_MILLION_ORDERS = Duration.ofSeconds(15);
@@ -40,6 +51,19 @@ public final class TimeLimits {
                                 (outage.toNanos() - undoneNanos) / 1e9,
                                 (undoneNanos - startNanos) / 1e9,
                                 limit.toSeconds()));
+            }
+        }
+    }
+
+    /** A switch waits for the roll before it, and shows nothing if the load has ended by then. Nor does the rest of such a roll. */
+    public void judgeChanges(List<FaultOutcome> faults, long phasesNanos) {
+        for (FaultOutcome outcome : faults) {
+            long lateNanos = outcome.overNanos() - startNanos - phasesNanos;
+            if (outcome.landed() && CHANGES.contains(outcome.fault().action()) && lateNanos > 0) {
+                findings.add(
+                        Findings.Kind.FAULT_AFTER_LOAD,
+                        String.format(Locale.ROOT, "%s ended %.1f s after the load", outcome.fault(), lateNanos / 1e9),
+                        1);
             }
         }
     }

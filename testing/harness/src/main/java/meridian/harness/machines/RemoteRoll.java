@@ -3,6 +3,9 @@ package meridian.harness.machines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
@@ -11,6 +14,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.Maintenance;
 import meridian.operator.upgrade.RollOrder;
+import meridian.platform.Daemons;
 import meridian.platform.NodeConfig;
 
 /**
@@ -21,6 +25,8 @@ public final class RemoteRoll {
     private static final Duration STEP_PATIENCE = Duration.ofMinutes(2);
     /** Every machine may be asking. */
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(100);
+
+    private static final Executor THREADS = Executors.newCachedThreadPool(new Daemons("roll"));
 
     private final Cluster cluster;
     private final Maintenance maintenance;
@@ -52,11 +58,17 @@ public final class RemoteRoll {
         if (step == 0 && !forward) {
             maintenance.takeSnapshot(); // The older binary cannot replay what was rolled back.
         }
-        for (NodeConfig node : nodes) {
-            maintenance.drain(node);
-            restart.accept(node);
-        }
-        nodes.forEach(maintenance::awaitReady);
+        // Each on a thread of its own, since one's drain may have to wait until another is back.
+        CompletableFuture.allOf(nodes.stream()
+                        .map(node -> CompletableFuture.runAsync(() -> replace(node, restart), THREADS))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    private void replace(NodeConfig node, Consumer<NodeConfig> restart) {
+        maintenance.drain(node);
+        restart.accept(node);
+        maintenance.awaitReady(node);
     }
 
     /** Returns once that step is over, whoever takes it. */

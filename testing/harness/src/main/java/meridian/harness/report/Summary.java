@@ -125,7 +125,7 @@ public final class Summary {
                 "%s %s: %d violations, %d unanswered, %s, p99 %d us, worst wait %d ms%s",
                 report.keptThePromises()
                         ? passedOrMissed(report.missed())
-                        : onlyTheLoadWasLate(report) ? "NOT SHOWN" : "FAILED",
+                        : isInconclusive(report) ? "NOT SHOWN" : "FAILED",
                 report.name(),
                 report.violationCounts().values().stream()
                         .mapToLong(Long::longValue)
@@ -155,9 +155,11 @@ public final class Summary {
         return String.format(Locale.ROOT, "%.2f%% shed", Math.ceil(1e4 * shed / Math.max(1, sent)) / 100);
     }
 
-    private static boolean onlyTheLoadWasLate(Report report) {
+    private static boolean isInconclusive(Report report) {
         return report.unanswered() == 0
-                && report.violationCounts().keySet().equals(Set.of(Findings.Kind.LOAD_LATE.name()));
+                && !report.violationCounts().isEmpty()
+                && Set.of(Findings.Kind.LOAD_LATE.name(), Findings.Kind.FAULT_AFTER_LOAD.name())
+                        .containsAll(report.violationCounts().keySet());
     }
 
     private static String latency(Report.Latency micros) {

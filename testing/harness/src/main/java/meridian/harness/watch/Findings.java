@@ -15,6 +15,7 @@ public final class Findings {
         NOT_RECOVERED,
         SLOW_RECOVERY,
         LOAD_LATE,
+        FAULT_AFTER_LOAD,
         NOT_FENCED,
         FENCED_WITHOUT_CAUSE,
         NO_FINAL_HASH,

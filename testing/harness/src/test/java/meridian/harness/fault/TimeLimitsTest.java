@@ -38,6 +38,19 @@ class TimeLimitsTest {
         assertThat(afterWait(9_500, 10_000, outage)).containsExactly("LOAD_LATE");
     }
 
+    @Test
+    void aRollThatOutlastsTheLoadIsNoPass() {
+        Fault roll = new Fault(20, Fault.Action.ROLL, Fault.Target.ALL, null);
+        var outcomes = List.of(new FaultOutcome(roll, List.of(), true, at(20_000), at(240_000), 220_000, 0));
+        Findings findings = new Findings();
+        TimeLimits limits = new TimeLimits(START_NANOS, findings);
+
+        limits.judgeChanges(outcomes, 240_000 * MILLISECOND);
+        assertThat(findings.counts()).isEmpty();
+        limits.judgeChanges(outcomes, 239_000 * MILLISECOND);
+        assertThat(findings.counts()).containsOnlyKeys("FAULT_AFTER_LOAD");
+    }
+
     /** Everything is killed for a minute. */
     private static Set<String> afterRecovery(long millis, long restingOrders) {
         Fault fault = new Fault(0, Fault.Action.KILL, Fault.Target.ALL, 60.0);

@@ -184,7 +184,7 @@ class MachinesTest {
         assertThat(report.get("violation_counts").fieldNames())
                 .toIterable()
                 .as(report.get("violations").toString())
-                .allMatch(kind -> kind.matches("LATE_OUTCOME|LOAD_LATE|SLOW_RECOVERY|.*_BEHIND"));
+                .allMatch(kind -> kind.matches("LATE_OUTCOME|LOAD_LATE|FAULT_AFTER_LOAD|SLOW_RECOVERY|.*_BEHIND"));
         assertThat(exitCode).isEqualTo(report.get("violation_counts").isEmpty() ? 0 : 1);
         assertThat(report.get("unanswered").asLong()).isZero();
         assertThat(report.get("fills").asLong()).isPositive();
