@@ -2,6 +2,7 @@ package meridian.platform.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,7 +32,7 @@ final class CongestionControl {
         try {
             socket.getRawOpt(IPPROTO_TCP, TCP_CONGESTION, ByteBuffer.wrap(name));
             return new String(name, US_ASCII).trim();
-        } catch (IOException unsupported) {
+        } catch (IOException | ChannelException unsupported) {
             return "";
         }
     }
@@ -40,7 +41,7 @@ final class CongestionControl {
         try {
             socket.setRawOpt(IPPROTO_TCP, TCP_CONGESTION, US_ASCII.encode(name));
             return true;
-        } catch (IOException unavailable) {
+        } catch (IOException | ChannelException unavailable) {
             return false;
         }
     }
