@@ -19,3 +19,25 @@
 Two things differed, so this does not show what CUBIC gains. In the second run at 450,000, the six hops over the network took 15 of the median's 24 ms, and waiting for the core 3.3.
 An order at p99 spent 56 of its 77 ms between the client and its desk, on links that carried 30,000 to 45,000 packets a second each way. A bare echo from the load's machines had a p99 of 7 to 57 ms meanwhile.
 So the tail belongs to the clients' links, and the median to the bytes and packets on all links. A witness sent 170 to 260 MB a second, most of it for market data and drop copy.
+
+## 2. The designs in turns
+
+The same 25 machines were Zen 3 this time, and took 12 processor-hours. At 450,000 a second they executed only 422,000, so that run was thrown away. The second, at 280,000, had a p50 of 20 ms and a p99 of 67. Neither was checked.
+The new links gave 20.0 ms where those of 0.3.0 gave 21.3, and compression was 0.9 of that. Spinning, O_DSYNC and paced desks gained nothing.
+
+## 3. The target half way
+
+50 Zen 5 machines with 204 processors ran 36366fc5, and six more joined for the upgrade. That took 83 processor-hours, of which 20 went on machines that stood idle while the target's record was checked.
+
+**`target.toml` failed.** It executed 464,000 a second before its zone was cut off, and 420,000 afterwards. No answer was wrong, but 46,402 were late, the worst by 3.9 s, and 1,705 closes were shed. One witness and one risk replica were profiled.
+
+| What gave way | How we knew |
+|---|---|
+| Waiting for the slower risk replica ([481](481-a-cheaper-risk-replica.md)) | The venue ran at 600,000 to 670,000 whenever that rule did not bind, and at 310,000 to 390,000 when it did, while two witnesses and the faster risk replica had no backlog |
+| Market data | A subscriber fell 51 s behind. A subscription got 512 messages for each cycle of its thread, and cycles were long |
+| The move of 40,000 sessions | It took 3 s, and the logins' garbage stopped a witness for 109 ms |
+| A host | After the cut it withheld half of one of the two witnesses that were left, and the rate fell to 280,000 |
+
+Drop copy was at most 3.3 s behind, where it had been 16.
+
+`upgrade.toml` passed its checks with 36 replicas, with nothing shed and a worst wait of 393 ms. **That does not count as a pass:** the roll took 268 s, so both switches of the rules came after the load had ended, and the verdict did not notice.
