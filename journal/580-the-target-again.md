@@ -42,3 +42,13 @@ The new links gave 20.0 ms where those of 0.3.0 gave 21.3, and compression was 0
 Drop copy was at most 3.3 s behind, where it had been 16.
 
 `upgrade.toml` passed its checks with 36 replicas, with nothing shed and a worst wait of 393 ms. **That does not count as a pass:** the roll took 268 s, so both switches of the rules came after the load had ended, and the verdict did not notice.
+
+## 4. With publishers of their own
+
+84 Zen 5 machines with 282 processors ran f32c1d61, for 31 processor-hours. Three more replicas served market data and drop copy, their front ends had 8 processors, and each of the load's 51 threads had a machine.
+
+**`target.toml` failed.** It executed 539,000 a second before the cut and 438,000 after it. No answer was wrong, 7,726 were late, and 3,674 closes were shed.
+The witnesses carried 600,000 to 670,000 at 76 to 94% of a thread, and 600,000 a second were sequenced right through the cut. Market data's p99 fell from 50 s to 255 ms.
+
+The risk replicas, which were also the snapshotters, gave way. Admission waited for them from the third to the twelfth second of the fall, which was all the shedding before the cut.
+The cut then took the faster one. The other was 5 s behind and never gained, so perpetuals took only closing orders, and 5.3 million were rejected. Three sessions did not come back until the phases ended, after 41 s.

@@ -38,11 +38,12 @@ public record MachineList(
         String ssh,
         int port) {
     private static final String SPARE = "spare";
-    private static final String PUBLISHER = "publisher";
-    private static final Set<NodeRole> PUBLISHING = Set.of(NodeRole.MARKETDATA, NodeRole.DROPCOPY);
 
     /** By their keys in a zone's table. */
     private static final Map<String, Set<NodeRole>> KINDS = new LinkedHashMap<>();
+
+    /** Optional kinds, whose machines take these roles off the others. */
+    private static final Map<String, Set<NodeRole>> DEDICATED = new LinkedHashMap<>();
 
     static {
         KINDS.put("sequencer", Set.of(NodeRole.SEQUENCER));
@@ -50,6 +51,8 @@ public record MachineList(
         KINDS.put("risk", Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER));
         KINDS.put("orders", Set.of(NodeRole.ORDERS));
         KINDS.put("feeds", Set.of(NodeRole.FEEDS, NodeRole.QUERIES, NodeRole.CLEARING));
+        DEDICATED.put("publisher", Set.of(NodeRole.MARKETDATA, NodeRole.DROPCOPY));
+        DEDICATED.put("snapshotter", Set.of(NodeRole.SNAPSHOTTER));
     }
 
     /** One node's. */
@@ -93,11 +96,13 @@ public record MachineList(
     private static List<Placement> placements(TomlTable top) {
         List<Placement> placements = new ArrayList<>();
         KINDS.forEach((kind, roles) -> placements.addAll(required(top, kind, ofKind(top, kind, roles))));
-        List<Placement> publishers = ofKind(top, PUBLISHER, PUBLISHING);
-        if (!publishers.isEmpty()) {
-            placements.replaceAll(node -> node.without(PUBLISHING));
-            placements.addAll(publishers);
-        }
+        DEDICATED.forEach((kind, roles) -> {
+            List<Placement> dedicated = ofKind(top, kind, roles);
+            if (!dedicated.isEmpty()) {
+                placements.replaceAll(node -> node.without(roles));
+                placements.addAll(dedicated);
+            }
+        });
         return placements;
     }
 
@@ -105,7 +110,8 @@ public record MachineList(
         List<Placement> ofKind = new ArrayList<>();
         for (Map.Entry<String, JsonNode> zone : top.content().path("zone").properties()) {
             var table = new TomlTable(top.place() + ", [zone." + zone.getKey() + "]", zone.getValue());
-            table.allowOnly(Stream.concat(KINDS.keySet().stream(), Stream.of(SPARE, PUBLISHER))
+            table.allowOnly(Stream.of(KINDS.keySet(), DEDICATED.keySet(), Set.of(SPARE))
+                    .flatMap(Set::stream)
                     .toList());
             table.hosts(kind).forEach(host -> ofKind.add(new Placement(roles, host, zone.getKey())));
         }

@@ -162,12 +162,13 @@ class MachinesTest {
     }
 
     @Test
-    void publishersTakeMarketDataAndDropCopyOffTheWitnesses() throws IOException {
-        List<NodeConfig> nodes = read(ZONES + "publisher = [\"NET.6\", \"NET.7\"]")
+    void dedicatedMachinesTakeTheirRolesOffTheOthers() throws IOException {
+        List<NodeConfig> nodes = read(ZONES
+                        + "publisher = [\"NET.6\", \"NET.7\"]\nsnapshotter = [\"NET.6\", \"NET.7\"]")
                 .laidOut(Layout.COMPACT, 0, 0)
                 .nodes(directory);
 
-        for (NodeRole role : List.of(NodeRole.MARKETDATA, NodeRole.DROPCOPY)) {
+        for (NodeRole role : List.of(NodeRole.MARKETDATA, NodeRole.DROPCOPY, NodeRole.SNAPSHOTTER)) {
             assertThat(nodes)
                     .filteredOn(node -> node.has(role))
                     .extracting(NodeConfig::host)
