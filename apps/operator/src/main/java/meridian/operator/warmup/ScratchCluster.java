@@ -44,7 +44,8 @@ public final class ScratchCluster implements AutoCloseable {
         this(roles, factories, false);
     }
 
-    ScratchCluster(Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories, boolean withKeys) throws IOException {
+    public ScratchCluster(Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories, boolean withKeys)
+            throws IOException {
         try {
             ClusterConfig plain = layOut(roles, directory, Credential.of(market.password()));
             ClusterConfig cluster = withKeys ? ScratchKeys.addTo(plain, directory) : plain;
@@ -78,7 +79,7 @@ public final class ScratchCluster implements AutoCloseable {
         return market.password();
     }
 
-    ClusterConfig config() {
+    public ClusterConfig config() {
         return replica.cluster();
     }
 

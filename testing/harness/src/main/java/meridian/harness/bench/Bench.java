@@ -151,6 +151,7 @@ public final class Bench {
                     loadPort,
                     sizing.compilerFlags(),
                     sizing.needsWarmUp(),
+                    sizing.tls(),
                     workspace.evidence(),
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);

@@ -70,6 +70,7 @@ public final class LoadGenerator implements AutoCloseable {
             int remotePort,
             List<String> jvmFlags,
             boolean warmUp,
+            boolean tls,
             Path evidence,
             Path logs)
             throws IOException {
@@ -87,7 +88,8 @@ public final class LoadGenerator implements AutoCloseable {
                     door.getInetAddress().getHostAddress(),
                     Integer.toString(door.getLocalPort()),
                     "--threads=" + Math.min(left, sharesPerProcess),
-                    "--warm-up=" + warmUp);
+                    "--warm-up=" + warmUp,
+                    "--tls=" + tls);
             processes.add(process(jvmFlags, LoadProcess.class, arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(

@@ -46,6 +46,9 @@ public final class LoadProcess implements Subcommand {
     @Option(names = "--warm-up", description = "First rehearse for a few seconds on a scratch venue. For high rates.")
     private boolean warmUp;
 
+    @Option(names = "--tls", description = "Rehearse with TLS, for a benchmark that has it.")
+    private boolean tls;
+
     @Option(
             names = "--wait",
             paramLabel = "SECONDS",
@@ -73,9 +76,9 @@ public final class LoadProcess implements Subcommand {
         return 0;
     }
 
-    private static void rehearse(ExecutorService pool) throws InterruptedException {
+    private void rehearse(ExecutorService pool) throws InterruptedException {
         try {
-            pool.submit(LoadWarmUp::perform).get();
+            pool.submit(() -> LoadWarmUp.perform(tls)).get();
         } catch (ExecutionException e) {
             LoggerFactory.getLogger(LoadProcess.class).warn("could not warm up", e.getCause());
         }

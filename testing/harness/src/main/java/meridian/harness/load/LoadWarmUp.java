@@ -21,6 +21,7 @@ import meridian.harness.workload.Workload;
 import meridian.operator.Roles;
 import meridian.operator.warmup.ScratchCluster;
 import meridian.platform.NodeRole;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.reference.record.Recorder;
@@ -77,15 +78,16 @@ final class LoadWarmUp {
 
     private LoadWarmUp() {}
 
-    static Measurements perform() throws IOException {
+    static Measurements perform(boolean tls) throws IOException {
         Passwords passwords = Passwords.random();
         Path recording = Files.createTempFile("meridian-", ".recording");
         try (ScratchCluster venue =
-                        new ScratchCluster(Set.of(NodeRole.GATEWAY), Roles.factories(Set.of(NodeRole.GATEWAY)));
-                Network network = new NettyNetwork();
+                        new ScratchCluster(Set.of(NodeRole.GATEWAY), Roles.factories(Set.of(NodeRole.GATEWAY)), tls);
+                Network network = networkTo(venue);
                 Recorder recorder = new Recorder(recording)) {
             InetSocketAddress gateway = venue.serviceAddress();
-            var config = new SessionConfig(List.of(gateway), Market.OPERATOR_SESSION, venue.operatorPassword());
+            var config = new SessionConfig(List.of(gateway), Market.OPERATOR_SESSION, venue.operatorPassword())
+                    .over(() -> networkTo(venue));
             try (OperatorClient operator = OperatorClient.connect(config, PATIENCE)) {
                 new Opening(WORKLOAD, passwords, operator).open();
             }
@@ -100,7 +102,7 @@ final class LoadWarmUp {
                     null,
                     null);
             int feedId = Market.PRICE_FEED_SESSION;
-            var feed = new SessionConfig(List.of(gateway), feedId, passwords.of(feedId));
+            var feed = new SessionConfig(List.of(gateway), feedId, passwords.of(feedId)).over(() -> networkTo(venue));
             IndexFeed index = new IndexFeed(WORKLOAD, OperatorClient.connect(feed, PATIENCE));
             try (index) {
                 return trade(new Traders(assignment, network, recorder), network);
@@ -108,6 +110,10 @@ final class LoadWarmUp {
         } finally {
             Files.delete(recording);
         }
+    }
+
+    private static Network networkTo(ScratchCluster venue) {
+        return new NettyNetwork(ClusterTls.forClient(venue.config()));
     }
 
     private static Measurements trade(Load load, Network network) {

@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadWarmUpTest {
-    @Test
-    void itTradesOnTheScratchVenue() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itTradesOnTheScratchVenue(boolean tls) throws IOException {
         assumeTrue(System.getProperty("os.name").equals("Linux"));
 
-        Measurements measurements = LoadWarmUp.perform();
+        Measurements measurements = LoadWarmUp.perform(tls);
 
         assertThat(measurements.count("sent.cancel")).isPositive();
         assertThat(measurements.count("levels_crossed")).isPositive();
