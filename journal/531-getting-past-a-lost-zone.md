@@ -48,3 +48,9 @@ That is its limit of 256 checks of passwords at a time, at 280 ms each. A check 
 A session that has just logged in, has wasted something, or may have lost many orders is still asked about twice, since the second answer brings those counts.
 
 Three round trips would need a question that a replica holds until the login has been sequenced, and the present way for replicas of 0.3.0. The replay that it would save waits for no witness, so we did not build it.
+
+## Then the replays waited
+
+In the run after that, a desk logged in 2,200 sessions a second, and late outcomes fell from 46,000 to 7,700. But some waited 40 s. A replica's memory held 0.8 s of responses, and the only snapshotter in reach was 5 s behind, so nobody had those in between.
+A desk sends a client away after a second without its next response. Each new login adds two responses of its own, which fall into the same hole, so several hundred sessions kept logging in until the snapshotter had caught up.
+The replicas' memory for output now follows their heap. We did not change the desk, which could keep the live responses of a session that is catching up, and wait for longer.
