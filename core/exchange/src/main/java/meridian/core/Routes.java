@@ -507,6 +507,6 @@ final class Routes {
     }
 
     private static int bit(SessionKind kind) {
-        return 1 << kind.ordinal();
+        return 1 << kind.value();
     }
 }
