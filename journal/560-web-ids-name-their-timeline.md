@@ -38,3 +38,9 @@ A server that restarts tells the keys again, so the telling ends after seven day
 - The server that lived through the restore kept its connection to the deleted SQLite file, and answered 503 for ever. It now drops a connection whose database is of another timeline.
 - The table's first form could end in a row of zeros, for a session with no requests before the first timeline. Snapshots drop such a row, so a replica that had loaded one numbered later rows differently. `DifferentialTest` found that, and the column now holds the next timeline's number, which is never 0.
 - The times of a server's latest orders were kept by record number, and would have been given to the orders that reused those numbers.
+
+## What it costs
+
+`frontend/web/measure 4000 100 15` was run in turns on 0e6e243c and 99e09de1, which also has the signatures of journal 530. The server used 1.00, 0.94 and 0.90 processors before, and 1.01, 0.85 and 0.83 after. The machine was overloaded, so the waits say nothing.
+
+One full run at 99e09de1 added 7.4 ms at p99, where [443](443-orders-among-ten-thousand-subscribers.md) had 0.72, and so **missed the goal of 2 ms**. Its host withheld 5.4 processors, and direct orders were nearly three times as slow at p99 too. It was not repeated on a quiet host.

@@ -36,3 +36,17 @@ Each commit in [the list](../experiments/README.md) is one at which the experime
 - From [theft-search.md](../docs/theft-search.md): On the present rules of margin and prices, 100 million steps and 400 sieges found nothing. That takes about 55 minutes of one processor. Nor did 100 million steps with the requests of cluster version 4 (`-Dfirst=120000`, at commit f3ee61a1).
 - From the page on deploying: with 41 nodes on one machine, a million resting orders and 60,000 sessions at 40,000 messages a second, a roll took 125 s, and no order waited over 139 ms. A switch of rules cost about 35 ms at 100,000 a second.
 - The older runbooks were followed on 16 nodes from the release archive, with TLS ([193](193-following-the-runbooks.md)), and a roll was done under systemd ([107](107-the-units-under-systemd.md)).
+
+### From the page on agreement
+
+One run each, on one machine of 32 virtual cores, with a million resting orders. These rates are below the workloads' 300,000 a
+second. [Journal 084](084-fences-and-catching-up-under-load.md) says exactly what was run. [Journal 382](382-faults-of-the-first-design.md#idle-damage) has later
+figures for idle damage, and for catching up at peak on an empty machine.
+
+| | Messages a second | |
+|---|---|---|
+| Three corrupted replicas, and no others, are fenced after | 150,000 | 14, 219 and 905 ms |
+| They are live again after | 150,000 | 19 to 37 s |
+| A replica 153 million messages behind is live after | 100,000 | 16.7 s |
+| With no snapshot, one 13 million behind is live after | 100,000 | 32 s: 500,000 replayed a second |
+| Certification adds to the median wait ([journal 004](004-certified-output.md)) | 40,000; 150,000 | 0.3 ms; 0.5 ms |
