@@ -16,7 +16,7 @@ rejects it because `displayQuantity` is not 0. The reason and the bytes are the 
 all. The only record that can stop a binary is an accepted `Activate` for a version that it lacks.
 
 Our `previous` distribution shares today's schema, so it does know `displayQuantity`. A field that is really new must also be
-rejected at the same point in the checks: see [adding-rules.md](../docs/versions.md#what-a-change-must-do).
+rejected at the same point in the checks: see [versions.md](../docs/versions.md#what-a-change-must-do).
 
 **Related choices in the same spirit**, each made to keep work per record bounded without a job scheduler in the core:
 

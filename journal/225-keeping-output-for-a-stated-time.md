@@ -31,4 +31,4 @@ Receipts, thinning, the marks of output given up for room, and `drop_unarchived_
 
 ## Cost
 
-Disks must be sized for the period: [deploying.md](../docs/sizing.md#disk) has the figures. A venue whose disks are too small now refuses orders, where it used to lose history.
+Disks must be sized for the period: [sizing.md](../docs/sizing.md#disk) has the figures. A venue whose disks are too small now refuses orders, where it used to lose history.

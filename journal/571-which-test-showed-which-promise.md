@@ -125,21 +125,21 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | An empty machine's replicas serve before its relay has the history, which it still gets in full | [stream.md](../docs/stream.md#replicas) | `EmptyMachineTest`, `DetourTest`. Not yet on separate machines |
 | A restarted sequencer is not ready before it has replayed its log | [sequencer.md](../docs/sequencer.md#operating) | `ReadinessTest` |
 | A feed continues at any front end; a snapshot splices into it exactly | [market-data.md](../docs/market-data.md) | Audit; `MarketDataTest` |
-| Market data, drop copy and risk stay within 2 s while a replica of theirs can be fed | [harness.md](../docs/bench.md#report) | Chaos, `LagJudgeTest`, `DropCopyClientTest` |
+| Market data, drop copy and risk stay within 2 s while a replica of theirs can be fed | [bench.md](../docs/bench.md#report) | Chaos, `LagJudgeTest`, `DropCopyClientTest` |
 | FIX numbers belong to the venue, a report is never gap-filled, and each engine has a session of its own | [drop-copy.md](../docs/drop-copy.md) | Audit, `DropCopyTest`, `FirmSessionsTest` |
 | A firm can see that it lacks a report, and fetch it. No venue can make an application take a report exactly once, so the firm must drop duplicates by ID and watch its report numbers | [drop-copy.md](../docs/drop-copy.md#booking-each-report-once) | `ReportRecoveryTest`, `StockEnginesTest`, `LostRejectTest` |
-| Old clients keep working; no switch while a replica lacks the rules; one that meets unknown rules stops | [design.md](../docs/versions.md) | `RequestTest`, `AdmissionTest`, `RuleVersionsTest` |
-| A sequencer that lies is outvoted | [design.md](../docs/stream.md) | `VouchingTest`, audit |
+| Old clients keep working; no switch while a replica lacks the rules; one that meets unknown rules stops | [versions.md](../docs/versions.md) | `RequestTest`, `AdmissionTest`, `RuleVersionsTest` |
+| A sequencer that lies is outvoted | [stream.md](../docs/stream.md) | `VouchingTest`, audit |
 | No answer to a query is uncertified, or older than asked for | [queries.md](../docs/queries.md) | `RiskTest` |
 | Every output follows from the rules; money is conserved; a liquidation proposed twice acts once | [rules.md](../docs/rules.md) | `DifferentialTest`, `ConservationTest`, `PerpetualTest` |
 | The core is deterministic and total, and trading allocates nothing | [core.md](../docs/core.md) | `DeterminismTest`, `CoreFuzzTest` |
 | Reading ahead changes no result; a damaged index never gives a certified wrong answer | [core.md](../docs/core.md) | `DeterminismTest`, `CoreFuzzTest`, `OrderIndexTest` |
-| Every kind of node refuses a directory that another release wrote in another format | [deploying.md](../docs/maintenance.md#restarting-a-node) | `NodeCommandTest` |
+| Every kind of node refuses a directory that another release wrote in another format | [maintenance.md](../docs/maintenance.md#restarting-a-node) | `NodeCommandTest` |
 | A replica attests and serves only within half a second of the head | [agreement.md](../docs/agreement.md) | `ProgressTest` |
 | A loading replica waits at most 5 s for a fresh snapshot | [agreement.md](../docs/agreement.md) | `SnapshotOnDemandTest`, for the snapshotter's side |
 | History is dropped only behind two snapshots that are each held twice | [agreement.md](../docs/agreement.md) | `RetentionTest`, `AgreementTest` |
 | `status` names a full disk, and blames the witnesses only when they are the cause | [a full disk](../docs/runbooks/full-disk.md) | `FullDiskTest`, which is skipped for a user who may not mount; `ReplicaStatusTest` |
-| The stream is kept within `retain_mb`, as far as such snapshots and the retention period allow | [deploying.md](../docs/sizing.md#disk) | `LargeRecordsTest`, `RetentionTest` |
+| The stream is kept within `retain_mb`, as far as such snapshots and the retention period allow | [sizing.md](../docs/sizing.md#disk) | `LargeRecordsTest`, `RetentionTest` |
 | It stays until its output is in two archives, and a gap in an archive is made again from it | [stream.md](../docs/stream.md#the-output-archive) | `ArchiveGapTest` |
 | It is kept for the retention period, as are responses and reports; a wiped snapshotter copies those | [stream.md](../docs/stream.md#how-long-things-are-kept) | `RetentionPeriodTest`, `ShortOfDiskTest`, `ArchivedOutputTest` |
 | A shortage of disk refuses orders and then halts the venue, which opens again by itself | [stream.md](../docs/stream.md#when-disks-run-short) | `DisksTest`, `FullDisksTest`, `ShortOfDiskTest` |
@@ -149,15 +149,15 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | A torn tail needs no operator, whatever its payload; other damage to a Raft log counts as lost data, and what precedes it is kept | [sequencer.md](../docs/sequencer.md) | `DamagedLogTest`, `SegmentScanTest` |
 | A reused Raft segment holds only its own entries, and a bad byte among a closed one's zeros is no loss | [sequencer.md](../docs/sequencer.md) | Audit, `BlankSegmentTest`, `ReusedSegmentsTest`, `DamagedLogTest` |
 | Stale bytes in a reused stream file, chunk or snapshot are never served, or taken for damage after a kill; a reader whose file is reused is told "gone" | [stream.md](../docs/stream.md) | `SegmentReuseTest`, `ChunkReuseTest`, `SnapshotStoreTest`, and [chaos that drops history](../docs/harness.md). No test checks the order of fsyncs and renames. The outsider's `full-archive` fills the archive under faults |
-| Spares are bounded, and none is kept on a nearly full disk or if a backup links to it | [deploying.md](../docs/maintenance.md#a-nodes-directory) | `SpareFilesTest`, `SegmentReuseTest` |
+| Spares are bounded, and none is kept on a nearly full disk or if a backup links to it | [maintenance.md](../docs/maintenance.md#a-nodes-directory) | `SpareFilesTest`, `SegmentReuseTest` |
 | An older binary can start from reused files | [CHANGELOG.md](../CHANGELOG.md), `journal/038` | By reading only |
 | A sequencer's rehearsal leaves nothing behind, and voting and sequencing never wait for it | [deploying.md](../docs/deploying.md) | The first by `SequencerWarmUpTest`. The audit and chaos turn it off, so only the benchmark's faults meet it |
 | A new leader gets all writers' backlogs side by side | [sequencer.md](../docs/sequencer.md) | `OutboxTest`, for one writer's window; the effect is measured in `journal/053` |
 | Entries are `entry_interval_us` apart, unless one is full | [deploying.md](../docs/deploying.md) | `IntakeTest`, but not for a full one; `EntryPaceTest` for the default; the chaos runs that drop history. The audit and the simulation leave it at 0 |
 | A replica's cycle ends before its output can overfill the ring, and skips nothing | `journal/108` | `FollowerTest`, the simulation. One record can still overfill it, which closes that role until it has opened afresh |
-| Risk finds every account that is below maintenance, in passes that begin at least four times a second | [queries.md](../docs/liquidation.md) | `MarginWatchTest` compares each pass with a scan of all accounts |
+| Risk finds every account that is below maintenance, in passes that begin at least four times a second | [liquidation.md](../docs/liquidation.md) | `MarginWatchTest` compares each pass with a scan of all accounts |
 | An action on a node is sequenced with its operator, also after an outage | [deploying.md](../docs/deploying.md) | `NodeActionsTest` |
 | A roll never breaks a quorum; only nodes and operators with keys get in | [deploying.md](../docs/deploying.md) | `StopSafetyTest`, `LiveUpgradeTest`, `TlsTest` |
-| Strangers cannot use up a node's files or keep its peers out; an admin port waits for no caller, and takes no action from another site | [deploying.md](../docs/security.md#limits-on-connections) | `StrangersTest`, `NewcomersTest`, `AdminServerTest` |
-| A node's key does only what its roles need; keys are revoked, renewed and replaced while trading | [deploying.md](../docs/security.md#what-a-nodes-key-opens), [keys](../docs/runbooks/keys.md) | `StolenKeyTest`, `KeyChangeTest` |
+| Strangers cannot use up a node's files or keep its peers out; an admin port waits for no caller, and takes no action from another site | [security.md](../docs/security.md#limits-on-connections) | `StrangersTest`, `NewcomersTest`, `AdminServerTest` |
+| A node's key does only what its roles need; keys are revoked, renewed and replaced while trading | [security.md](../docs/security.md#what-a-nodes-key-opens), [keys](../docs/runbooks/keys.md) | `StolenKeyTest`, `KeyChangeTest` |
 | Only an operator's key shows a book on an admin port; a revoked key stops working at once | [monitoring.md](../docs/monitoring.md), [deploying.md](../docs/deploying.md) | `TlsTest` |

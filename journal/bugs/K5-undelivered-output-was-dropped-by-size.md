@@ -32,7 +32,7 @@ A second review closed the rest.
 
 A third review asked whether clients that send no receipts can fill a disk. Not while its snapshotter runs: `UndeliveredOutputTest.aClientThatSendsNoReceiptsDoesNotFillTheDisk`, and a run of twelve nodes on a small file system, in which dropping began at the reserve
 and every node stayed ready. But they take all the room down to `output_reserve_mb`, which pushes out other owners' older output before its day is over, and leaves little for a time without snapshotters. In that run the disk was full 30 s after both were killed.
-[deploying.md](../../docs/sizing.md#disk) now says how to allow for that. The benchmark's load uses the library, and so sends receipts.
+[sizing.md](../../docs/sizing.md#disk) now says how to allow for that. The benchmark's load uses the library, and so sends receipts.
 
 ## Test
 `UndeliveredOutputTest`, whose first case failed before, `DeliveryReportTest` and `DropCopyTest`. `OutputArchiveTest`'s case for dropping the oldest output pinned the bug, and now first reports that output as delivered. There is no reproduction.

@@ -21,7 +21,7 @@ sent 2,000 proposals a second, two for each deleveraging, and waited for each 32
 
 Proposals go in the order in which the classes' turns made them. Urgent accounts wait apart and get most turns, and becoming urgent ends a rest. Passes walk the accounts that exist. One pass ranks
 every wanted book, and the book is tried meanwhile. One proposal now does both, and a ranking remembers what it has handed out, so that proposals in flight name different holders. Up to 32 messages
-for one account follow each other at once. The rate is 32,000 a second, and nothing is proposed that could close nothing. See [queries.md](../../docs/liquidation.md).
+for one account follow each other at once. The rate is 32,000 a second, and nothing is proposed that could close nothing. See [liquidation.md](../../docs/liquidation.md).
 
 A review found that one account with many positions was still outrun in a fall of 1% a second with no bids. Its positions were proposed one at a time, each after the last one's result, and a ranking was
 begun only once it was urgent. With 400 positions on a venue that had 1.2 million, the fund lost $12,470; with 8 positions, each against 60,000 holders, it lost $17,576. Now all the positions that must go whole
