@@ -49,6 +49,11 @@ public final class OutputPath {
                     client.subscribe(book, BookView.Orders, 1);
                 }
                 venue.clients.add(client);
+                var viewer = new MarketDataClient(venue, venue, port, id, Listings.PASSWORD, (book, message, offset, length) -> {});
+                for (int book = 1; book <= Integer.getInteger("conflated", 0); book++) {
+                    viewer.subscribe(book, BookView.Conflated, 0);
+                }
+                venue.clients.add(viewer);
             } else {
                 venue.clients.add(new DropCopyClient(venue, venue, port, id, Listings.PASSWORD, 1, (number, fill, offset, length) -> {
                     heard++;
@@ -56,7 +61,7 @@ public final class OutputPath {
                 }));
             }
         }
-        venue.run(600);
+        venue.run(isFeed ? 5_000 : 600);
         long[] numbers = new long[BOOKS + 1];
         java.util.Arrays.setAll(numbers, key -> venue.core.lastNumber(channel, key));
         List<Role> roles = new ArrayList<>();

@@ -13,6 +13,7 @@ import meridian.protocol.sbe.ConflatedLevelsEncoder;
 import meridian.protocol.sbe.InstrumentUpdateEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.soup.Packets;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One book's price levels as they are now, and the best of them as they were last published. */
@@ -35,6 +36,12 @@ final class ConflatedBook {
     private final ConflatedLevelsEncoder best = published.add(new ConflatedLevelsEncoder());
     private long publishedNumber;
     private int stateSum;
+    // Of the last message. They are kept apart from the state, which changes too seldom to be summed for each.
+    private long sequence;
+    private long timeNanos;
+    private long number;
+    private long stampSum;
+
     private int publishedSum = sumOfPublished();
     private boolean loaded;
     private boolean damaged;
@@ -47,6 +54,7 @@ final class ConflatedBook {
         state.putBytes(0, copy.state(), 0, state.capacity());
         copy.forEach((side, orderId, price, quantity) -> levels(side).set(price, quantity));
         stateSum = sumOfState();
+        stamp(state, 0);
         loaded = true;
     }
 
@@ -55,9 +63,11 @@ final class ConflatedBook {
     }
 
     void apply(FeedMessage message) {
-        damaged |= stateSum != sumOfState();
-        message.copyState(state, 0);
-        stateSum = sumOfState();
+        if (message.isUpdate()) {
+            message.copyState(state, 0);
+            stateSum = sumOfState();
+        }
+        stamp(message.buffer(), message.bodyOffset());
         BookOrderAddedDecoder change = message.change();
         if (change != null) {
             levels(change.side()).set(change.price(), change.levelQuantity());
@@ -66,17 +76,18 @@ final class ConflatedBook {
 
     /** 0 if the instrument is not listed. */
     long number() {
-        return state.getLong(InstrumentUpdateEncoder.numberEncodingOffset(), LITTLE_ENDIAN);
+        return number;
     }
 
     void publish(long nowNanos) {
         best.buffer().putBytes(best.offset(), state, 0, state.capacity());
+        best.sequence(sequence).time(timeNanos).number(number);
         for (int rank = 0; rank < DEPTH; rank++) {
             best.bidPrices(rank, bids.price(rank)).bidQuantities(rank, bids.quantity(rank));
             best.askPrices(rank, asks.price(rank)).askQuantities(rank, asks.quantity(rank));
         }
         publishedSum = sumOfPublished();
-        damaged |= stateSum != sumOfState() || !bids.isSound() || !asks.isSound();
+        damaged |= stateSum != sumOfState() || stampSum != sumOfStamp() || !bids.isSound() || !asks.isSound();
         publishedNumber = number();
         publishedAtNanos = nowNanos;
     }
@@ -93,6 +104,17 @@ final class ConflatedBook {
 
     long publishedNumber() {
         return publishedNumber;
+    }
+
+    private void stamp(DirectBuffer block, int offset) {
+        sequence = block.getLong(offset + InstrumentUpdateEncoder.sequenceEncodingOffset(), LITTLE_ENDIAN);
+        timeNanos = block.getLong(offset + InstrumentUpdateEncoder.timeEncodingOffset(), LITTLE_ENDIAN);
+        number = block.getLong(offset + InstrumentUpdateEncoder.numberEncodingOffset(), LITTLE_ENDIAN);
+        stampSum = sumOfStamp();
+    }
+
+    private long sumOfStamp() {
+        return Sums.of(Sums.of(sequence, timeNanos), number);
     }
 
     private int sumOfState() {

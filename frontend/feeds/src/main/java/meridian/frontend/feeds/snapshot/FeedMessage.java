@@ -56,7 +56,15 @@ public final class FeedMessage {
                 at, message, body, isUpdate() ? InstrumentUpdateDecoder.BLOCK_LENGTH : SnapshotEndDecoder.BLOCK_LENGTH);
     }
 
-    private boolean isUpdate() {
+    public DirectBuffer buffer() {
+        return message;
+    }
+
+    public int bodyOffset() {
+        return body;
+    }
+
+    public boolean isUpdate() {
         return templateId == InstrumentUpdateDecoder.TEMPLATE_ID;
     }
 }
