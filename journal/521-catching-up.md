@@ -31,6 +31,31 @@ There, the thread spent about a third of its time on 17,000 conflated writes a s
 
 A thread has up to 32,768 messages on their way, so at 30 ms the limit is a million a second. Writing FIX has about the same limit.
 
+## On real clusters
+
+[catch-up](../experiments/catch-up) reads two million messages from the archive, over loopback on 32 quiet processors. These are three rounds on one cluster of each build.
+
+| | 1feb3446 | With all of the above |
+|---|---|---|
+| A firm, in reports a second | 302,000, 341,000, 377,000 | 789,000, 780,000, 732,000 |
+| A subscriber, in messages a second | 0.84, 1.18, 1.16 million | 2.9, 3.5, 3.2 million |
+| 8,000 sessions that log in at one front end and ask for their first response | 1,569, 912, 1,011 ms | 994, 531, 647 ms |
+
+In one run of `target.toml` on separate machines, opening the positions took 32 s, and no reader needed the archive during the fall. That run had more machines, and others' changes too.
+
+## The hole between memory and the archive
+
+After that run's zone was cut off, the archive was asked 12,000 times a second for 37 s, and some sessions waited 40 s. The one snapshotter that was left was 5 s behind, and a gateway's 128 MB held about 0.8 s.
+What lay between could be had nowhere, and a session that keeps being filled never crosses such a hole. We inferred this from those figures, and did not reproduce it.
+
+| Option | |
+|---|---|
+| A desk keeps live responses for a session that is behind | The session would still wait for the snapshotter |
+| A gateway keeps each session's last responses apart | It costs every response a second copy |
+| **A larger ring where the heap is large** | Chosen. The target's holds 6 s, so a move needs no archive. It costs up to 2.7 GB more on a witness, and page faults while it first fills |
+
+The hole is still there for a client that is away for longer while every snapshotter is behind. [guarantees.md](../docs/guarantees.md) says so.
+
 ## Wrong guesses
 
 - That 32 turns for a connection were harmless. A test showed 32 greedy connections making an honest one wait behind a thousand replays, so connections now take turns, and not replays.

@@ -24,6 +24,8 @@ The desks and the load take 14.
 | FIX numbers and separators read a word at a time | 560, 540 and 503 ns to read a fill became 485, 655 and 479. Kept, for a gain of perhaps a tenth |
 | Timestamps kept for a millisecond, one division for AvgPx, and the position in a register | 380, 369 and 368 ns to write one became 342, 455 and 328, with the same bytes. Kept |
 | Both, over the whole path | 1,755 and 1,846 ns became 1,713 and 1,638 |
+| A conflated book sums its state only when that changes | Those sums were 9% of the feed's whole path with every book conflated, in two profiles, and are gone from three. Times were too noisy to show it. Kept |
+| A search of price levels without branches | 13 to 14% of that path became 25 to 27%, since each step then waits for the last one's cache miss. Dropped: `branchless-search.patch` in output-path |
 | The archive's packing on the links to front ends | Not built. See below |
 
 **We guessed that reading would halve,** since a loop over digits should be mispredicted. But every report has the same fields with much the same lengths, so the processor had learnt them.

@@ -41,7 +41,11 @@ public enum Setting {
             1,
             1 << 24,
             "Each snapshotter keeps this much market data, and at least this much of responses and reports"),
-    RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
+    RECENT_OUTPUT_MB(
+            128,
+            8,
+            1024,
+            "Memory for the newest output of a serving replica; older output is archived. Unless set, it doubles for each 2 GB of heap above 4"),
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 
     // Market data

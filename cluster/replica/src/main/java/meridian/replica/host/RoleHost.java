@@ -6,7 +6,6 @@ import meridian.core.DamagedStateException;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
-import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.replica.Mailbox;
@@ -63,7 +62,7 @@ public final class RoleHost implements Duty {
 
     /** For the replica's thread. The role is to serve from this core, which has yet to apply anything. */
     public RoleLine attach(Standing standing) {
-        int ringBytes = (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB);
+        int ringBytes = RingSize.bytes(node.cluster(), Runtime.getRuntime().maxMemory());
         long start = standing.applied();
         OutputRing ring = new OutputRing(factory.channels(), ringBytes, start);
         RoleLine attached =

@@ -1,0 +1,27 @@
+package meridian.replica.host;
+
+import meridian.platform.ClusterConfig;
+import meridian.platform.Miniature;
+import meridian.platform.Setting;
+
+/**
+ * How much of its newest output a role keeps. That should outlast a client's move to another front end, since the archive may be behind
+ * just then (journal/521). A venue that is given a large heap is taken to be a busy one.
+ */
+final class RingSize {
+    private static final long USUAL_HEAP_GB = 4;
+    private static final long GB_PER_DOUBLING = 2;
+
+    private RingSize() {}
+
+    static int bytes(ClusterConfig cluster, long heapBytes) {
+        long megabytes = cluster.get(Setting.RECENT_OUTPUT_MB);
+        if (!cluster.settings().containsKey(Setting.RECENT_OUTPUT_MB)) {
+            long doublings = (Math.round(heapBytes / (double) (1L << 30)) - USUAL_HEAP_GB) / GB_PER_DOUBLING;
+            for (; doublings > 0 && megabytes < Setting.RECENT_OUTPUT_MB.max(); doublings--) {
+                megabytes *= 2;
+            }
+        }
+        return (int) (megabytes * Miniature.MEGABYTE);
+    }
+}
