@@ -42,6 +42,7 @@ A thread has up to 32,768 messages on their way, so at 30 ms the limit is a mill
 | 8,000 sessions that log in at one front end and ask for their first response | 1,569, 912, 1,011 ms | 994, 531, 647 ms |
 
 In one run of `target.toml` on separate machines, opening the positions took 32 s, and no reader needed the archive during the fall. That run had more machines, and others' changes too.
+But p99 was still 255 ms for market data and 1,376 ms for drop copy, where the mark is 25. Each thread for subscribers was 55 to 75% busy, three fifths of that in taking in the whole feed, which each does for itself.
 
 ## The hole between memory and the archive
 

@@ -17,3 +17,10 @@ When a standby site was cut off, two of the four front ends for readers fell sil
 | **Send scouts after 250 ms if the machine has not accepted the connection, or if FIX has just left a silent front end** | Chosen. A kernel accepts at once however busy its process is, so load alone sends no scouts. The attempt goes on beside them |
 
 `SilentFrontEndsTest` has both cases.
+
+## The run
+
+With this change `standby seed=4713` still **failed** on 32 quiet processors. The web's reads were in time, but drop copy took 2,460 ms.
+The outsider has a FIX client of its own, which followed the manual and gave each address 1.25 s. No server can help a client that has not reached it, so the manual's advice was the bug.
+It now says to leave an address that has not accepted the connection within 250 ms, and the outsider's client follows that since c3825d77. Its limit of 2 s is unchanged.
+An earlier run of the first act alone, on seven busy processors, was late throughout and showed nothing more.
