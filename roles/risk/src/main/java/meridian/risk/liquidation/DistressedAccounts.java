@@ -10,6 +10,9 @@ import org.agrona.collections.IntArrayList;
  * and go in a second, and a collection would stop the core to copy each.
  */
 final class DistressedAccounts {
+    private static final int ACCOUNTS_PER_SLOT = 10;
+    private static final int SLOTS_AT_ONCE = 128;
+
     private final List<DistressedAccount> slots = new ArrayList<>();
     private final IntArrayList freeSlots = new IntArrayList();
     /** By account ID, one more than its slot. */
@@ -40,8 +43,7 @@ final class DistressedAccounts {
             slotsAfter = Arrays.copyOf(slotsAfter, 2 * Integer.highestOneBit(accountId));
         }
         if (freeSlots.isEmpty()) {
-            freeSlots.addInt(slots.size());
-            slots.add(new DistressedAccount(slots.size()));
+            addSlot();
         }
         DistressedAccount account = inSlot(freeSlots.popInt());
         slotsAfter[accountId] = account.slot + 1;
@@ -53,6 +55,18 @@ final class DistressedAccounts {
         account.episode++;
         slotsAfter[account.id()] = 0;
         freeSlots.addInt(account.slot);
+    }
+
+    /** Makes a few objects ahead of need, so that the collections which copy them come before a crash, and not in it. */
+    void prepareFor(int accounts) {
+        for (int left = SLOTS_AT_ONCE; left > 0 && slots.size() < accounts / ACCOUNTS_PER_SLOT; left--) {
+            addSlot();
+        }
+    }
+
+    private void addSlot() {
+        freeSlots.addInt(slots.size());
+        slots.add(new DistressedAccount(slots.size()));
     }
 
     int size() {

@@ -127,6 +127,7 @@ public final class Liquidator {
 
     private void onNews(News news) {
         accounts = news.accounts;
+        distressed.prepareFor(accounts);
         watch.onNews(news);
         if (news.hasPrices()) {
             takers.onPrices(stepAtNanos);

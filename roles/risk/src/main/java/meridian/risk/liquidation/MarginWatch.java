@@ -20,7 +20,7 @@ final class MarginWatch {
     /** Accounts and their positions together. */
     private static final int ROWS_PER_STEP = 32_768;
     /** Accounts that are near a line are due in every pass. So the more of them there are, the longer it is to the next. */
-    private static final long REST_NANOS_PER_ROW = 600;
+    private static final long REST_NANOS_PER_ROW = 900;
 
     /** The rest of a distance is left for the errors of floating point. */
     private static final double TRUSTED_SHARE = 0.999;
