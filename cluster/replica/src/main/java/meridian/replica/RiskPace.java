@@ -13,8 +13,8 @@ public final class RiskPace {
     private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(50);
     /** A pace is what has been applied in this many. */
     private static final int SAMPLES = 40;
-    /** With the desks' own allowance, no order waits for one that holds its distance at up to 1.5 s. */
-    private static final int SLACK_SAMPLES = 24;
+    /** With the desks' own allowance, no order waits for one that holds its distance at up to 1.7 s. */
+    private static final int SLACK_SAMPLES = 20;
 
     private static final int RECENT_SAMPLES = 8;
 

@@ -43,6 +43,9 @@ final class Admission {
 
     private static final long RISK_ALLOWANCE_NANOS = MILLISECONDS.toNanos(300);
 
+    /** For risk replicas that lose no more ground. From a second on, the core would look for distress itself. */
+    private static final long STEADY_RISK_ALLOWANCE_NANOS = MILLISECONDS.toNanos(700);
+
     private final Window window;
     private final RiskProgress risk;
     private final Queue<Place> byShare = new PriorityQueue<>(Comparator.comparingDouble(Place::shareOnJoining));
@@ -167,12 +170,12 @@ final class Admission {
     }
 
     boolean riskIsBehind() {
-        return risk.lagNanos() > RISK_ALLOWANCE_NANOS;
+        return risk.comingLagNanos() > STEADY_RISK_ALLOWANCE_NANOS;
     }
 
     private boolean waitsForRisk() {
         int unapplied = risk.unapplied(window.answered());
-        return unapplied > 0 && window.inFlight() + unapplied >= sizeWithRisk;
+        return unapplied > 0 && riskIsBehind() && window.inFlight() + unapplied >= sizeWithRisk;
     }
 
     /** Whether clients must send less, if all are to be answered in time. It then holds until nobody waits. */

@@ -9,10 +9,12 @@ final class RiskProgress {
     /** Three seconds. Trading does not wait for a replica that is further behind. */
     private static final int SAMPLES = 120;
 
+    private static final int SAMPLES_PER_SECOND = 40;
     private static final long STOPPED_NANOS = MILLISECONDS.toNanos(250);
 
     private final long[] sequences = new long[SAMPLES];
     private final long[] answeredBy = new long[SAMPLES];
+    private final long[] lagsNanos = new long[SAMPLES];
 
     private long taken;
     /** The newest sample that has been applied, or else the oldest that is kept. */
@@ -31,6 +33,7 @@ final class RiskProgress {
     void review(long nowNanos, long appliedByRisk, long sequence, long answered) {
         if (nowNanos - sampledNanos >= SAMPLE_NANOS) {
             sampledNanos = nowNanos;
+            lagsNanos[slot(taken)] = lagNanos();
             sequences[slot(taken)] = sequence;
             answeredBy[slot(taken++)] = answered;
         }
@@ -51,6 +54,11 @@ final class RiskProgress {
     /** Likewise. */
     long lagNanos() {
         return counts ? (taken - 1 - reached) * SAMPLE_NANOS : 0;
+    }
+
+    /** What that will be in two seconds, if it grows as it has in the last. */
+    long comingLagNanos() {
+        return lagNanos() + 2 * Math.max(0, lagNanos() - lagsNanos[slot(taken + SAMPLES - SAMPLES_PER_SECOND)]);
     }
 
     private static int slot(long sample) {

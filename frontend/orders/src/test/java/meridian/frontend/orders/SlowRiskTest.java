@@ -89,6 +89,17 @@ class SlowRiskTest {
     }
 
     @Test
+    void norForTheOnlyOneIfThatHasLostHalfASecond() {
+        RiskReplica only = startRisk(14);
+        crowd.trade(15, 7_000);
+        only.replica.recordsPerCycle = 15;
+        crowd.trade(15, 1_500);
+
+        assertThat(only.worstLagMillis).isBetween(450L, 1_000L);
+        assertThat(crowd.worstWaitMillis()).isLessThan(50);
+    }
+
+    @Test
     void oneThatGoesOnGettingSlowerIsGivenUp() {
         startRisk(20);
         RiskReplica failing = startRisk(20);
