@@ -111,3 +111,5 @@ If it is not, admission could follow the slower risk replica. [A patch](../../ex
 ## After 0.3.0
 
 It was not enough. Admission now waits for the slower replica too, unless that costs over a third of the pace ([481](../481-a-cheaper-risk-replica.md#waiting-for-the-slower-one)). `SlowRiskTest.soDoesTheSlower` passes, and `evenAtAQuarterOfTheSpeed` shows what is left.
+
+The role itself then became about half as dear and stopped making garbage ([511](../511-a-risk-role-without-garbage.md)), and `crash.toml` passed with no risk replica behind. [513](../513-why-a-risk-replica-fell-behind.md) has the snapshots' part, and the present rule of admission.
