@@ -10,4 +10,5 @@
   A longer flood would break the 2 s, since a connection is read at about 50,000 requests a second. At 150,000 for 4 s on seven busy processors, waits reached 4.4 and 4.7 s. We kept the limit, because traders and firms share one thread.
 - **Only the first second is slow** on the quiet machine: its longest wait was 103 ms, and the next seconds' 6 to 30. On the busy one they were 2.2 and 3.2 s, and the compilers took 8 of 13 s of processor time.
   The front end's own thread took 0.3 s, so a rehearsal there alone would gain little. One in the replicas would compile FIX's branches into every venue's core. Neither was built.
-- **QuickFIX/J takes the report of a shed order.** `FixOrdersTest.anEngineIsToldOfEachOrderThatIsShed` pauses the sequencers under 3,000 orders.
+- **QuickFIX/J takes the report of a shed order.** `FixOrdersTest.anEngineIsToldOfEachOrderThatIsShed` pauses the sequencers under a burst and then a trickle of orders.
+  Its first form sent only the burst, and once shed nothing in the whole build. A desk sheds only orders that are 1 to 1.5 s old, so a slow election probably let them all expire instead.

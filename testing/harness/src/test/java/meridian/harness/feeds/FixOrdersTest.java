@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static meridian.harness.feeds.ScriptedTrader.time;
@@ -26,6 +27,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.soup.OrderEntry;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -397,36 +399,51 @@ class FixOrdersTest {
         try (StockTrader alice = stock(newTrader())) {
             alice.send("35=H|11=none|55=ETH-USD|54=1");
             alice.expect("150=I");
-            List<String> sequencers = cluster.config().nodes(NodeRole.SEQUENCER).stream()
-                    .map(NodeConfig::name)
-                    .toList();
-            sequencers.forEach(name -> cluster.process(name).pause());
-            int sent = 0;
-            try {
-                // More than a desk has credits for. The rest are shed when they have waited for a second.
-                while (sent < 3_000) {
-                    alice.send("35=D|11=" + sent++ + BUY + "|59=3");
-                }
-                Thread.sleep(1_200);
-            } finally {
-                sequencers.forEach(name -> cluster.process(name).resume());
-            }
             int shed = 0;
-            for (int answered = 0; answered < sent; ) {
-                Map<Integer, String> report = nextReport(alice);
-                if (!report.get(150).equals("4")) {
-                    assertThat(report).containsEntry(11, Integer.toString(answered++));
-                }
-                if ("Overloaded".equals(report.get(58))) {
-                    assertThat(report)
-                            .containsAllEntriesOf(
-                                    TradersEngine.parse("35=8|37=NONE|150=8|39=8|103=99|55=ETH-USD|54=1"));
-                    shed++;
-                }
+            for (int outage = 1; shed == 0 && outage <= 5; outage++) {
+                String prefix = outage + "-";
+                shed = countShed(alice, prefix, sendThroughAnOutage(alice, prefix));
+                cluster.awaitReady(PATIENCE);
             }
             assertThat(shed).isPositive();
         }
-        cluster.awaitReady(PATIENCE);
+    }
+
+    /**
+     * An order is shed only if it leaves a full desk after a second there, and before its deadline half a second later. So a burst fills
+     * the desk, and orders of every age follow. Returns how many it has sent.
+     */
+    private int sendThroughAnOutage(StockTrader trader, String prefix) {
+        List<NodeConfig> sequencers = cluster.config().nodes(NodeRole.SEQUENCER);
+        sequencers.forEach(node -> cluster.process(node.name()).pause());
+        int sent = 0;
+        try {
+            for (long startNanos = System.nanoTime();
+                    System.nanoTime() - startNanos < OrderEntry.ORDER_LIFETIME_NANOS;
+                    sent++) {
+                trader.send("35=D|11=" + prefix + sent + BUY + "|59=3");
+                LockSupport.parkNanos(sent < 2_000 ? 0 : MILLISECONDS.toNanos(5));
+            }
+        } finally {
+            sequencers.forEach(node -> cluster.process(node.name()).resume());
+        }
+        return sent;
+    }
+
+    private static int countShed(StockTrader trader, String prefix, int sent) {
+        int shed = 0;
+        for (int answered = 0; answered < sent; ) {
+            Map<Integer, String> report = nextReport(trader);
+            if (!report.get(150).equals("4")) {
+                assertThat(report).containsEntry(11, prefix + answered++);
+            }
+            if ("Overloaded".equals(report.get(58))) {
+                assertThat(report)
+                        .containsAllEntriesOf(TradersEngine.parse("35=8|37=NONE|150=8|39=8|103=99|55=ETH-USD|54=1"));
+                shed++;
+            }
+        }
+        return shed;
     }
 
     /** Checks that each order has had one answer, in order, and one end. Returns how many were filled. */
