@@ -143,7 +143,7 @@ public class SequencePath {
                     payload.putLong(0, nowNanos - intended < 1_000_000 ? nowNanos : intended);
                     payload.putLong(8, sent / SESSIONS + 1);
                     ingress.request(index * SESSIONS + (int) (sent % SESSIONS * 7919 % SESSIONS) + 1, 1, sent / SESSIONS + 1, payload, 0, PAYLOAD);
-                    if (index == 0 && sent % 100_000 == 0) ingress.releaseHistoryBefore(Math.max(0, readSequence - 4_000_000));
+                    if (index == 0 && sent % 100_000 == 0) ingress.releaseHistoryBefore(Math.max(0, readSequence - Long.getLong("kept", 4_000_000)));
                 }
                 ingress.poll(nowNanos);
                 LockSupport.parkNanos(rate == 0 ? 20_000_000 : CYCLE_NANOS);
@@ -157,12 +157,23 @@ public class SequencePath {
         Process process = PROCESSES.get(leader.name());
         List<NodeConfig> all = cluster.nodes(NodeRole.SEQUENCER);
         long term = number(leader, "term");
+        NodeConfig away = follower();
+        if (action.equals("behind")) {
+            ADMIN.fault(away, "isolate", Map.of("on", true));
+            Thread.sleep(20_000);
+        }
         Process freezer = new ProcessBuilder("bash", "-c", "read -r && kill -STOP " + process.pid()).start();
         Thread.sleep(100);
         worstNanos = 0;
         System.err.println("STEP " + System.currentTimeMillis() + " FAULT:" + action);
         switch (action) {
             case "kill" -> process.destroyForcibly();
+            case "behind" -> {
+                process.destroyForcibly();
+                ADMIN.fault(away, "isolate", Map.of("on", false));
+                Thread.sleep(300);
+                while (System.nanoTime() - readNanos > 100_000_000) Thread.sleep(1);
+            }
             case "pause" -> { freezer.getOutputStream().write('\n'); freezer.getOutputStream().flush(); }
             case "isolate" -> ADMIN.fault(leader, "isolate", Map.of("on", true));
             case "transfer" -> ADMIN.action(leader, "transfer", Map.of());
@@ -173,7 +184,7 @@ public class SequencePath {
         long during = worstNanos, began = System.nanoTime();
         worstNanos = 0;
         switch (action) {
-            case "kill" -> start(leader);
+            case "kill", "behind" -> start(leader);
             case "pause" -> new ProcessBuilder("bash", "-c", "kill -CONT " + process.pid()).start().waitFor();
             case "isolate" -> ADMIN.fault(leader, "isolate", Map.of("on", false));
             case "restart" -> {

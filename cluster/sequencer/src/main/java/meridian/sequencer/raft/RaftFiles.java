@@ -95,10 +95,10 @@ final class RaftFiles {
         forceNames();
     }
 
-    /** Keeps the term and the vote. */
+    /** Keeps the term and the vote. Freeing the files would take most of a second, in which this member may be needed. */
     void discardLog() throws IOException {
         for (SegmentName segment : segments()) {
-            SharedDisk.delete(segment.path());
+            spares.retire(segment.path());
         }
     }
 
