@@ -19,7 +19,7 @@ final class Agreement {
     private static final long WAKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** No order waits for what goes through the relays, so they are told, and their memory is read, at this pace. */
-    private static final long RELAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long RELAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final Node node;
     private final StreamTail relays;
