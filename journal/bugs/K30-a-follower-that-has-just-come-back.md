@@ -19,6 +19,9 @@ None has been written, and it is not shown that none is possible. Two were thoug
 - Letting the follower acknowledge new entries across a gap needs another rule for elections than Raft's.
 - It could skip to the survivor's newest checkpoint, as it does when the log no longer reaches it, which would bound the entries that it needs by `2 × segment_mb`. That is safe, since the dead leader and the survivor both have what it skips. But relays take a block only when two sequencers have made it, and a member makes none until its stream reaches the checkpoint. Fetching that stream is slower than fetching the log. So this fix needs stream files that can have a hole and fill it later, which they cannot.
 
+A follower that takes a checkpoint used to free its old log before it answered again, which took so long that the leader stepped down. It now keeps those files as spares. After 20 s away at 300,000 a second,
+[the rig's](../../experiments/sequence-path) `behind` had waits of 2.4, 2.8 and 2.4 s with one election, in turns with 3.3 and 3.2 s and two elections before. What is left is the fetch of the stream, at about three quarters of `history_mb_per_s`.
+
 Until it has caught up it is not ready, so `ready-to-stop` keeps a planned stop out of that time, and five sequencers have another spare.
 
 ## Test

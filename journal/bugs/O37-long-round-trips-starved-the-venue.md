@@ -1,6 +1,6 @@
 # O37: Long round trips made the desks starve a venue that had time to spare
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: delaying the replicas of a simulated venue, after a real one had shed orders at half its capacity.
 
@@ -15,12 +15,8 @@ A desk's window is 100 ms of what it was last answered. A longer trip that is no
 ## Fix
 
 A desk notices that the whole venue does less while trips get no shorter, and counts them as idle ([342](../342-latency-is-no-queue.md)).
+That takes three trips, so a sudden silence after a calm now widens the window at once ([542](../542-a-silence-widens-the-window.md)).
 
 ## Test
 
-`BoundedWaitTest.norOnceItIsClearThatLongRoundTripsAreNoQueue`.
-
-## Still open
-
-Finding that out takes three trips. From about 200 ms on, clients have been told to send less by then, and do so for two seconds.
-With 450 ms added at once, the longest wait is 2.4 s, as it was before (`BoundedWaitTest.evenIfEveryRoundTripSuddenlyTakesHalfASecond`).
+`BoundedWaitTest.norOnceItIsClearThatLongRoundTripsAreNoQueue` and `evenIfEveryRoundTripSuddenlyTakesHalfASecond`.
