@@ -138,6 +138,9 @@ class NettyNetworkTest {
     void neitherEndOfALinkBetweenNodesUsesBbr() throws IOException {
         assumeTrue(transport == Transport.EPOLL);
         var socket = io.netty.channel.unix.Socket.newSocketStream();
+        assertThat(CongestionControl.choose(socket, "unknown"))
+                .as("refused, as CUBIC can be unless we are root")
+                .isFalse();
         CongestionControl.choose(socket, "bbr");
         CongestionControl.avoidBbr(socket);
         connect(Wire.PEER, Wire.PEER);
