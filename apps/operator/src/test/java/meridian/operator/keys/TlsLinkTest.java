@@ -59,7 +59,7 @@ class TlsLinkTest {
     @Test
     void whatIsDamagedBeforeItIsEncryptedIsNotPassedOnNorAnythingAfterIt() throws ReflectiveOperationException {
         venue.queue("700");
-        Field batch = venue.link.getClass().getSuperclass().getDeclaredField("batch");
+        Field batch = venue.link.getClass().getSuperclass().getSuperclass().getDeclaredField("batch");
         batch.setAccessible(true);
         ((ByteBuf) batch.get(venue.link)).setByte(2, '4');
         venue.link.flush();
