@@ -3,6 +3,7 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import meridian.platform.Miniature;
+import meridian.protocol.soup.OrderEntry;
 
 /**
  * For how long a calm venue has suddenly given no answer, as in an election, or when every round trip grows by that much. The {@link Window}
@@ -38,6 +39,8 @@ final class Silence {
         }
         double usual = calmPerNano * (nowNanos - heardNanos + BURST_NANOS);
         followsCalm &= (isLong() || !windowWasFull) && sent - sentBefore <= BURST_REQUESTS + Window.HEADROOM * usual;
+        // After an outage the backlog needs fair turns, which a long queue would only delay.
+        followsCalm &= nowNanos - heardNanos <= OrderEntry.WINDOW_NANOS;
         presentNanos = followsCalm ? Math.min(LONGEST_NANOS, nowNanos - heardNanos) : 0;
     }
 
