@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -139,6 +140,21 @@ class KeepingUpTest {
         assertThat(core.account(dealer).liquidationCount()).isPositive();
         assertThat(2 * core.margin(dealer).equity())
                 .isGreaterThan(core.margin(dealer).maintenance());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only below half of its margin is an account closed without bids",
+            withExceptions = AssertionError.class)
+    void evenAnAccountThatIsNotUrgentWaitsOnlyASecondForBids() {
+        list(1);
+        int account = leveragedLong(BOOK, 170_000, hedge) - 1;
+        send.index(BOOK, MARK * 94 / 100);
+
+        risk.run(1_000);
+
+        assertThat(core.margin(account).equity())
+                .isGreaterThanOrEqualTo(core.margin(account).maintenance());
     }
 
     private void fallBehindDust(long dollarsEach) {

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A third of the front ends are lost at once. */
 class LostZoneTest {
@@ -47,6 +48,26 @@ class LostZoneTest {
                         .filter(trader -> trader.frontEnd() == venue.frontEnd(1))
                         .count())
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a move, an election and the queue of an overload add up",
+            withExceptions = AssertionError.class)
+    void evenInAnOverloadWithSlowAnswers() {
+        SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
+        Crowd crowd = new Crowd(venue, 1_500);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(30, 1_500);
+
+        venue.frontEnds().subList(0, 2).forEach(frontEnd -> frontEnd.frozen = true);
+        venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.delayMillis = 200);
+        venue.quorum = false;
+        crowd.trade(30, ELECTION_MILLIS);
+        venue.quorum = true;
+        crowd.trade(30, 5_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
     /** Six of eighteen fall silent, together with the leader. */
