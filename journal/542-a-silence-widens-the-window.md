@@ -41,3 +41,8 @@ All three sequencers were killed at 300,000 a second from 60,000 sessions, and s
 
 So answers begin within the goal of 3 s. **But that run failed,** with 241,203 late outcomes. A new timeline has every session log in again, and the backlog took 6.6 s on that full machine.
 Ratis's part is about 0.4 s, in opening and in its first election. Nothing was changed for this.
+
+## After an outage
+
+The wider window outlived an outage, and sessions that kept their windows then waited behind those that kept none: 2,006 ms in `clientsWhoKeepNoWindowDelayOnlyThemselves`, against 924 before. A silence now counts for nothing once it is longer than a client's window, which gives 1,596 ms.
+Ending it as soon as the wider window was full made clients refuse orders after an election of 600 ms.
