@@ -18,6 +18,7 @@ import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A relay is started, as systemd would after it had stopped, on a small file system that only its process sees. */
@@ -28,7 +29,8 @@ class FullDiskTest {
     private static final String FILL = "cat /dev/zero > \"$0/.filler\"";
 
     @Test
-    void statusNamesAFullDiskAndTheNodeCarriesOnWhenThereIsRoom(@TempDir Path directory) throws Exception {
+    void statusNamesAFullDiskAndTheNodeCarriesOnWhenThereIsRoom(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         assumeTrue(withOwnMounts(MOUNT, directory).start().waitFor() == 0, "this user may not mount");
         var layout = new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).nodes(NodeRole.RELAY, 1);
         try (LocalCluster cluster = LocalCluster.create(layout, node -> Launch.supervised())) {
@@ -61,7 +63,7 @@ class FullDiskTest {
                         withOwnMounts(MOUNT + "; " + FILL + "; exec \"$@\"", disk)
                                 .command());
         return relay.redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectOutput(cluster.directory().resolve("relay-1.log").toFile())
                 .start();
     }
 
