@@ -11,6 +11,8 @@ public final class TouchedAccounts {
     /** Their rows are then still in the nearest caches, even if the follower is far behind. */
     private static final int BATCH = 64;
 
+    private static final long KEY_BITS = 0xFFFF_FFFFL;
+
     private long[] ring = new long[1];
     private long count;
     private long tellAt = Long.MAX_VALUE;
@@ -61,7 +63,7 @@ public final class TouchedAccounts {
     }
 
     public int account(long number) {
-        return AccountTable.account((int) entry(number));
+        return AccountTable.account(entry(number) & KEY_BITS);
     }
 
     public int likelyRow(long number) {
@@ -69,7 +71,7 @@ public final class TouchedAccounts {
     }
 
     public int perpetual(long number) {
-        return AccountTable.id((int) entry(number));
+        return AccountTable.id(entry(number) & KEY_BITS);
     }
 
     private long entry(long number) {
