@@ -7,6 +7,7 @@
 2. What do compression of the links between nodes, CUBIC, the pace of entries and attestations, and spinning each gain there? One build takes turns among the designs within a run, so that all meet the same noise.
 3. With the core in flat memory, a cheaper risk role, readers that catch up and clients that get past a lost zone, what does `target.toml` do, and what gives way next? Does `upgrade.toml` pass with its 36 replicas, which do not fit on one machine?
 4. With those mended, is the target carried if market data and drop copy have replicas of their own, and no trader shares a link with the subscribers?
+5. Now that a roll takes a zone's front ends together, does `upgrade.toml` switch its rules under load?
 
 ## 1. Where an order's time goes
 
