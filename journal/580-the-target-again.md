@@ -53,3 +53,8 @@ The witnesses carried 600,000 to 670,000 at 76 to 94% of a thread, and 600,000 a
 
 The risk replicas, which were also the snapshotters, gave way. Admission waited for them from the third to the twelfth second of the fall, which was all the shedding before the cut.
 The cut then took the faster one. The other was 5 s behind and never gained, so perpetuals took only closing orders, and 5.3 million were rejected. Three sessions did not come back until the phases ended, after 41 s.
+
+## 5. The upgrade with 36 replicas
+
+56 Zen 5 machines with 228 processors ran 5eb978f9, for 25 processor-hours. **`upgrade.toml` passed,** with every answer checked and nothing shed. The roll took 154 s, and its worst wait was 229 ms.
+The rules then switched and went back at 300,000 a second, with worst waits of 80 and 102 ms where p99 was 47. All 36 replicas agreed at both numbers.
