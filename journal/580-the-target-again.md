@@ -8,6 +8,7 @@
 3. With the core in flat memory, a cheaper risk role, readers that catch up and clients that get past a lost zone, what does `target.toml` do, and what gives way next? Does `upgrade.toml` pass with its 36 replicas, which do not fit on one machine?
 4. With those mended, is the target carried if market data and drop copy have replicas of their own, and no trader shares a link with the subscribers?
 5. Now that a roll takes a zone's front ends together, does `upgrade.toml` switch its rules under load?
+6. Is the target carried with a risk replica in each zone, snapshotters of their own, and more recent output in memory?
 
 ## 1. Where an order's time goes
 
