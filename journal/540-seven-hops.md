@@ -52,6 +52,7 @@ Passwords travel in frames that are too small to be compressed.
 
 These machines use BBR, which holds a connection to four packets in flight for 200 ms in every ten seconds. One link was seen in that state, and in 8 s of a trace a follower got its entries over 36 ms late for just 200 ms.
 A run with CUBIC had no such spell, and the same median. With packets of 1,500 bytes, four in a round trip could not carry the log at all (reasoned). Links between nodes now avoid BBR. Clients' connections keep the system's choice.
+The first version was tried only as root. For any other user the refusal of CUBIC came as an unchecked exception, and no node started. They now get Reno.
 
 ## Not built
 

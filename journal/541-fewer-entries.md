@@ -38,6 +38,9 @@ At 40,000 a second p50 was 2.24 ms with Y at 0.56, which is 4.0 Y. These are its
 |---|---|---|---|---|
 | 529 | 243 | 572 | 160 | 742 |
 
+With the final rule, one run on another machine had a p50 of 2.61 ms with Y at 0.52, which is 5.0 Y, and took 7.9 processors where the run above took 9.0. The wait for an entry was 336 µs, and nearly every other step was longer too.
+The two runs were not in turns, so the rule may cost up to 0.4 ms at this load, although the turns within one run showed no cost.
+
 **A wrong guess** of [247](247-no-timers-on-the-order-path.md) was that several writes in flight would help. With one entry in flight no write waits for another, and the median is the same. No hand-off is worth over 7% by itself.
 Aeron Cluster's echo was not run again, and was quicker then.
 

@@ -31,6 +31,9 @@ when every round trip grows at a stroke, the desk first hears nothing for just t
 The price is that, just after an election, a quiet session's request waits behind the backlog too. In the simulated venue, whose sequence takes one desk's backlog after another's, an election of 240 ms had a worst wait of 360 ms, where it was 315.
 A real leader takes them side by side.
 
+**The gain for a real failover is not shown.** In the one run of `failover.toml` since, at 8a76a6ef, the host withheld 1,748 s of processor time. It failed with 76,206 late outcomes and 28% shed, and p50 was 537 ms between the faults.
+It had no wrong answer, and no election that no fault caused.
+
 ## A restart
 
 All three sequencers were killed at 300,000 a second from 60,000 sessions, and started a second later, once. Times are ms from the start of the program.
@@ -40,6 +43,7 @@ All three sequencers were killed at 300,000 a second from 60,000 sessions, and s
 | 855 | 1,254 | 1,383 | 1,749 | 2,464 |
 
 So answers begin within the goal of 3 s. **But that run failed,** with 241,203 late outcomes. A new timeline has every session log in again, and the backlog took 6.6 s on that full machine.
+At the 40,000 a second of `spot.toml`, one run passed: output came after 2.0 s, and the whole backlog was answered after 2.55.
 Ratis's part is about 0.4 s, in opening and in its first election. Nothing was changed for this.
 
 ## After an outage

@@ -34,4 +34,4 @@ None.
 
 ## Still open
 
-If the leader of three sequencers dies while a follower that was away is still catching up, orders wait until it has, about a second for each minute that it was away (`NoSpareTest.theLeaderDiesJustAsAFollowerComesBack`).
+If the leader of three sequencers dies while a follower that was away is still catching up, orders wait until it has, about a second for each two million records that it missed (`NoSpareTest.theLeaderDiesJustAsAFollowerComesBack`).
