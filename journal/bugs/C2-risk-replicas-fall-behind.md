@@ -112,4 +112,4 @@ If it is not, admission could follow the slower risk replica. [A patch](../../ex
 
 It was not enough. Admission now waits for the slower replica too, unless that costs over a third of the pace ([481](../481-a-cheaper-risk-replica.md#waiting-for-the-slower-one)). `SlowRiskTest.soDoesTheSlower` passes, and `evenAtAQuarterOfTheSpeed` shows what is left.
 
-The role itself then became about half as dear and stopped making garbage ([511](../511-a-risk-role-without-garbage.md)), and `crash.toml` passed with no risk replica behind. [513](../513-why-a-risk-replica-fell-behind.md) has the snapshots' part, and the present rule of admission.
+The role itself then became about half as dear and stopped making garbage ([511](../511-a-risk-role-without-garbage.md)), and `crash.toml` had a risk replica behind in [one run of three](../514-the-crash-on-one-machine.md), from which the host withheld 179 s. [513](../513-why-a-risk-replica-fell-behind.md) has the snapshots' part, and the present rule of admission.
