@@ -136,7 +136,10 @@ class NettyNetworkTest {
 
     @Test
     void neitherEndOfALinkBetweenNodesUsesBbr() throws IOException {
-        assumeTrue(transport == Transport.EPOLL);
+        serverSide.close();
+        clientSide.close();
+        transport = Transport.EPOLL; // No other can choose.
+        createNetworks();
         var socket = io.netty.channel.unix.Socket.newSocketStream();
         assertThat(CongestionControl.choose(socket, "unknown"))
                 .as("refused, as CUBIC can be unless we are root")

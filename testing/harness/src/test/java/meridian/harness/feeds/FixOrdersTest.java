@@ -1,6 +1,6 @@
 package meridian.harness.feeds;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static meridian.harness.feeds.ScriptedTrader.time;
@@ -27,7 +27,6 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
-import meridian.protocol.soup.OrderEntry;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -396,34 +395,36 @@ class FixOrdersTest {
 
     @Test
     void anEngineIsToldOfEachOrderThatIsShed() throws Exception {
-        try (StockTrader alice = stock(newTrader())) {
-            alice.send("35=H|11=none|55=ETH-USD|54=1");
-            alice.expect("150=I");
-            int shed = 0;
-            for (int outage = 1; shed == 0 && outage <= 5; outage++) {
+        int shed = 0;
+        for (int outage = 1; shed == 0 && outage <= 5; outage++) {
+            // After earlier outages, the desks' windows hold all of an engine's orders.
+            cluster.config().nodes(NodeRole.ORDERS).forEach(node -> killAndRestart(node.name()));
+            try (StockTrader alice = stock(newTrader())) {
+                alice.send("35=H|11=none|55=ETH-USD|54=1");
+                alice.expect("150=I");
                 String prefix = outage + "-";
                 shed = countShed(alice, prefix, sendThroughAnOutage(alice, prefix));
                 cluster.awaitReady(PATIENCE);
             }
-            assertThat(shed).isPositive();
         }
+        assertThat(shed).isPositive();
     }
 
     /**
-     * An order is shed only if it leaves a full desk after a second there, and before its deadline half a second later. So a burst fills
-     * the desk, and orders of every age follow. Returns how many it has sent.
+     * An order is shed only if it leaves a desk after a second there, before its deadline half a second later, and while more than a window is
+     * unanswered. An engine can have only about 2,700 at the desk. So a thousand fill the window, and the others are spread over every age.
+     * Returns how many it has sent.
      */
-    private int sendThroughAnOutage(StockTrader trader, String prefix) {
+    private int sendThroughAnOutage(StockTrader trader, String prefix) throws InterruptedException {
         List<NodeConfig> sequencers = cluster.config().nodes(NodeRole.SEQUENCER);
         sequencers.forEach(node -> cluster.process(node.name()).pause());
         int sent = 0;
         try {
-            for (long startNanos = System.nanoTime();
-                    System.nanoTime() - startNanos < OrderEntry.ORDER_LIFETIME_NANOS;
-                    sent++) {
+            for (long startNanos = System.nanoTime(); sent < 2_700; sent++) {
                 trader.send("35=D|11=" + prefix + sent + BUY + "|59=3");
-                LockSupport.parkNanos(sent < 2_000 ? 0 : MILLISECONDS.toNanos(5));
+                LockSupport.parkNanos(startNanos + MICROSECONDS.toNanos(500L * (sent - 1_000)) - System.nanoTime());
             }
+            Thread.sleep(350);
         } finally {
             sequencers.forEach(node -> cluster.process(node.name()).resume());
         }
