@@ -59,3 +59,17 @@ The cut then took the faster one. The other was 5 s behind and never gained, so 
 
 56 Zen 5 machines with 228 processors ran 5eb978f9, for 25 processor-hours. **`upgrade.toml` passed,** with every answer checked and nothing shed. The roll took 154 s, and its worst wait was 229 ms.
 The rules then switched and went back at 300,000 a second, with worst waits of 80 and 102 ms where p99 was 47. All 36 replicas agreed at both numbers.
+
+## 6. With snapshotters of their own
+
+88 Zen 5 machines with 314 processors ran dd5c5995, for 79 processor-hours. Each zone now had a risk replica, and two more replicas were the snapshotters. [performance.md](../docs/performance.md#on-separate-machines) has the four runs.
+**The fall of `target.toml` was executed in full,** and no order waited 2 s. The code, the layout and the hosts all differ from those of the run before, so nothing here says what each gained.
+
+It was close, and partly luck. One witness, on a slow machine, was 4 s behind by the end of the fall, and happened to be in the zone that was cut off. Had another zone gone, every order would have waited for it.
+The publishers' deciding threads were 93 to 99% busy, and their subscribers fell seconds behind while liquidations took the stream to 730,000 records a second.
+
+The run still failed, on three promises. Drop copy was 8.0 s behind and market data 3.3 s. The risk replica that had been cut off needed more than the 15 s that were left to catch up, and we had declared only the cut itself as its outage.
+Of the 1,347 orders that were shed after the cut, 72 came later than 2 s after it. The worst wait in each second of the cut was about 0.9 s, probably that of sessions which reconnect by choice and try the lost zone first.
+
+`crash.toml` had a p99 of 117 ms, where [480](480-the-target-on-separate-machines.md) had 59 without a fault. The bare echo's p99 was also three to five times as long, so we cannot say whether the code got slower.
+The ramp no longer reaches saturation. Checking the target's record takes four and a half minutes on one thread, so the other machines should go first.

@@ -323,6 +323,39 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [482](482-figures-of-0-4-0-on-one-machine.md) Figures of 0.4.0 on one machine
 - [483](483-release-0-2-0-on-separate-machines.md) What gave way on separate machines in release 0.2.0
 
+## Twice the peak, and the manual
+
+- [000](000-what-others-have-built.md) What others have built
+- [500](500-a-frozen-book.md) An order that sets an auction's price trades at it
+- [501](501-flat-memory.md) A replica's state lies at flat addresses
+- [502](502-what-is-left-in-the-deciding-thread.md) What the deciding thread gained, and what is left
+- [510](510-tags-are-kept-for-two-minutes.md) Tags are kept for two minutes
+- [511](511-a-risk-role-without-garbage.md) A risk role without garbage
+- [512](512-compiling-a-replica-in-small-pieces.md) Compiling a replica in small pieces
+- [513](513-why-a-risk-replica-fell-behind.md) Why a risk replica still fell behind, and when orders wait for it
+- [520](520-an-orders-name-in-every-view.md) An order's name in every view
+- [521](521-catching-up.md) Readers that fall behind
+- [522](522-the-cost-of-output.md) What output costs, and what did not cut it
+- [523](523-two-silent-front-ends.md) Two silent front ends
+- [524](524-fix-orders-on-a-quiet-machine.md) FIX orders on a quiet machine
+- [530](530-a-signed-request-acts-once.md) A signed request acts once
+- [531](531-getting-past-a-lost-zone.md) Getting past a lost zone
+- [532](532-the-floor-of-a-request.md) The floor of a request, and what was above it
+- [533](533-where-tls-went.md) Where TLS's time went
+- [534](534-slow-desks-warn-sooner.md) Slow desks warn sooner
+- [540](540-seven-hops.md) On separate machines, an order's time is mostly its seven hops
+- [541](541-fewer-entries.md) Fewer entries save over a processor, and cost little time
+- [542](542-a-silence-widens-the-window.md) A silence after a calm widens a desk's window
+- [550](550-what-a-planned-restart-costs.md) What a planned restart costs
+- [551](551-rolling-on-machines-without-ssh.md) Rolling on machines that nobody can reach
+- [553](553-adding-a-standby-and-cutting-a-release.md) Two procedures that had never been followed
+- [560](560-web-ids-name-their-timeline.md) The web API after a loss of history
+- [561](561-the-manual.md) A manual for strangers
+- [562](562-one-thread-was-the-ceiling.md) One thread is the ceiling, and every process has one
+- [563](563-a-crash-at-twice-the-peak.md) The next target: a crash at twice the peak
+- [571](571-which-test-showed-which-promise.md) Which test showed which promise
+- [580](580-the-target-again.md) The target on separate machines, again
+
 ## The build, and the check of the promises
 
 - [204](204-a-quick-build.md) A quicker build
@@ -605,3 +638,6 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [V2](bugs/V2-two-releases-could-not-feed-one-front-end.md) Replicas of two releases could not feed one front end
 - [V3](bugs/V3-an-order-failed-after-a-restore.md) After a restore, `meridian order` failed although its order rested
 - [V4](bugs/V4-the-archive-lacked-a-jar.md) The release's archive lacked a jar
+- [F30](bugs/F30-orders-were-lost-during-a-logout.md) FIX orders that came while the venue was logging out were never answered
+- [W1](bugs/W1-a-lost-order-id-named-another-order.md) A lost `orderId` came to name another order
+- [W2](bugs/W2-a-new-stream-got-a-fill-without-its-name.md) A new private stream got an earlier fill without its `orderLinkId`
