@@ -12,3 +12,8 @@
   The front end's own thread took 0.3 s, so a rehearsal there alone would gain little. One in the replicas would compile FIX's branches into every venue's core. Neither was built.
 - **QuickFIX/J takes the report of a shed order.** `FixOrdersTest.anEngineIsToldOfEachOrderThatIsShed` pauses the sequencers under a burst and then a trickle of orders.
   Its first form sent only the burst, and once shed nothing in the whole build. A desk sheds only orders that are 1 to 1.5 s old, so a slow election probably let them all expire instead.
+
+## The test of a shed order
+
+It failed twice in the whole build, because nothing was shed, and passed when it ran alone. One engine can have about 2,700 orders at a desk, and after earlier outages a desk's window held them all.
+The test now restarts the desks before each of up to five outages. Five outages in a row without that shed 73, 34, 0, 0 and 0 orders, so its margin is small. We have not looked at why the window stays so wide.

@@ -355,6 +355,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [563](563-a-crash-at-twice-the-peak.md) The next target: a crash at twice the peak
 - [571](571-which-test-showed-which-promise.md) Which test showed which promise
 - [580](580-the-target-again.md) The target on separate machines, again
+- [514](514-the-crash-on-one-machine.md) The crash on one machine
+- [581](581-the-figures-of-0-3-0-on-one-machine.md) The figures of 0.3.0 on one machine
 
 ## The build, and the check of the promises
 
