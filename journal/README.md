@@ -367,6 +367,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [382](382-faults-of-the-first-design.md) Faults of the first design
 - [383](383-results-of-the-promises-before-0-3-0.md) Results of the promises before 0.3.0
 - [381](381-runs-before-release-0-3-0.md) Runs before release 0.3.0
+- [590](590-the-manual-followed-from-scratch.md) The manual, followed from scratch
 
 ## Bugs
 
