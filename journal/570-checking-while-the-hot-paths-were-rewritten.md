@@ -41,7 +41,7 @@ One more was within the promise: on starved processors a tagged order was repeat
 The outsider's changes from 7966e9ff to 0e6e243c weakened no existing check. From there to dd5c5995, the hunks that remove or alter a line of a test were read, long ones only in part.
 Those that claim less follow a change of design: tags last two minutes and not five, and 16 entries may be in flight and not four. The benchmark also excuses a replica's lag while its machine's only relay is rolled.
 
-The check's own changes were each read by somebody else. Three of them claim less than before.
+The check's own changes were read by somebody else, but for the last two: earlier tags in the search for theft, and how the annex's client ends. Three of them claim less than before.
 
 - The outsider's readers leave a front end that has not accepted their connection in 250 ms, as the manual now advises. That came after a failed run. The limit is the same, but a pass no longer speaks for a stock engine that waits longer.
 - An auction's fills are judged for expiry as of its close, so an order that expires while the closing count is on its way to it is not judged.
