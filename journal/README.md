@@ -357,6 +357,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [580](580-the-target-again.md) The target on separate machines, again
 - [514](514-the-crash-on-one-machine.md) The crash on one machine
 - [581](581-the-figures-of-0-3-0-on-one-machine.md) The figures of 0.3.0 on one machine
+- [570](570-checking-while-the-hot-paths-were-rewritten.md) Checking the promises while the hot paths were rewritten
+- [572](572-runs-of-the-closing-check.md) Runs of the closing check
 
 ## The build, and the check of the promises
 
