@@ -49,3 +49,5 @@ These are all the runs of [that check](570-checking-while-the-hot-paths-were-rew
 ## Not run
 
 Nothing ran for an hour, and the outsider's `standby` was not repeated with its changed readers. No run damaged a state large enough for the new scrub in the background, as `divergence.toml` does.
+
+The mends of the judge of theft (21ce6fa5) and of the hang (8c2f2a44) were taken back, because the whole build had not run with them. Apply them again before the next check.

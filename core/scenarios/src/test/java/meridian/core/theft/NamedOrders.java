@@ -1,10 +1,11 @@
 package meridian.core.theft;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Set;
 import meridian.core.fixture.Sender;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
@@ -31,9 +32,7 @@ final class NamedOrders {
     private final Venue venue;
     private final Verdict verdict;
     private final ExtendedOrders extended;
-    /** The last order that took each name. One that FIX has renamed still answers to its earlier names. */
-    private final Map<Name, OpenOrder> takers = new HashMap<>();
-
+    private final Set<Name> used = new HashSet<>();
     private final Map<Account, Long> logons = new HashMap<>();
     private long msgSeqNum = 1;
 
@@ -48,13 +47,11 @@ final class NamedOrders {
         boolean byFix = step.other() % 2 == 0;
         long logon = byFix ? logOn(account) : 0;
         boolean wasOpen = open(account, tag).isPresent();
-        AtomicReference<OpenOrder> placed = new AtomicReference<>();
         extended.place(
                 step,
                 account,
                 book,
                 (order, message) -> {
-                    placed.set(order);
                     order.tag = tag;
                     message.tag(tag);
                     if (byFix) {
@@ -64,10 +61,10 @@ final class NamedOrders {
                 () -> "named " + tag + (byFix ? " by FIX" : ""));
         RejectReason rejection = venue.bookkeeper.rejection();
         if (rejection == null) {
-            takers.put(new Name(account, tag), placed.get());
+            used.add(new Name(account, tag));
         }
         if (rejection == RejectReason.DuplicateTag
-                ? !takers.containsKey(new Name(account, tag))
+                ? !used.contains(new Name(account, tag))
                 : rejection == null && wasOpen) {
             verdict.broken(Promise.ONE_ORDER, "%s of %s had the rejection %s", tag, account, rejection);
         }
@@ -84,9 +81,7 @@ final class NamedOrders {
         }
         OpenOrder target = tagged.get(step.choice() % tagged.size());
         String tag = target.tag;
-        OpenOrder own = Optional.ofNullable(takers.get(new Name(account, tag)))
-                .filter(account.orders::contains)
-                .orElse(null);
+        OpenOrder own = open(account, tag).orElse(null);
         boolean byFix = step.other() % 2 == 0;
         boolean cancels = step.style().market();
         long price = step.price().on(venue, target.book, target.side);
@@ -128,7 +123,7 @@ final class NamedOrders {
             verdict.reached(byFix ? Event.CHANGED_BY_FIX : Event.CHANGED_BY_TAG);
             if (byFix && !cancels) {
                 own.tag = newTag;
-                takers.put(new Name(account, own.tag), own);
+                used.add(new Name(account, own.tag));
             }
         }
     }
