@@ -23,6 +23,8 @@ The order cannot depend on who leads, so there may be three handovers where `mer
 
 Such a run is now `NOT SHOWN`. To fit, nodes of one kind in one zone now go together, since a venue must survive the loss of all of them anyway. Front ends for orders go a sixth at a time, because [logins that come too fast delay orders](083-rolling-forty-nodes.md).
 
+The same 56 machines then passed. The roll took 154 s, both switches came at 300,000 a second, and the worst wait was 228 ms.
+
 ## Found on the way
 
 Every test runs as root, and the run through ssh did not. Its nodes could not start at all: the system reserved CUBIC for root, and the fallback to Reno caught the wrong exception.

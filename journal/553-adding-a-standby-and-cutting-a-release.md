@@ -9,7 +9,7 @@
 | The first **failed** | 162 and 5,405 ms |
 | The second passed, with no change and a probe of the disk beside it | 184, 266 and 415 ms |
 
-The long wait came as the second front end was drained. We guessed that the first, just restarted with two sites in its file, was ready before it opened its port. It was not: both came within a tenth of a second.
+The long wait came as the second front end was drained. We guessed that the first, just restarted with two sites in its file, was ready before it opened its port. It was not: both came within half a second, the port first.
 The stream shows that for those five seconds entries were up to 0.5 s apart, and the risk replicas up to 1.4 s behind. So the whole venue was slow, and a move takes [five round trips](bugs/L1-a-move-takes-five-round-trips.md). We suspect the shared disk, and have not proved it.
 
 ## Cutting 0.4.0
