@@ -1,6 +1,6 @@
 # 552: The build's critical path
 
-`.ci/run` took 736 s on a quiet machine, and should take under 720. No run since has had a quiet machine, so **that goal is not shown**.
+`.ci/run` took 736 s on a quiet machine, and should take under 720. **No run since has met that goal**.
 
 | On the path | Change | Expected gain |
 |---|---|---|
@@ -18,3 +18,5 @@ Other work shared the processors in every run below, and each had failing tests,
 | dd5c5995 | 1,164 s | 902 s | 1,136 s |
 
 So on a full machine the changes only moved the end to the simulation, which has the lowest priority. `SimulationTest` ran from the first minute to the last on six threads, and for the last 134 s by itself.
+
+The whole of `.ci/run` then passed at 7c691551, in 1,092 s.

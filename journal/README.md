@@ -348,6 +348,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [542](542-a-silence-widens-the-window.md) A silence after a calm widens a desk's window
 - [550](550-what-a-planned-restart-costs.md) What a planned restart costs
 - [551](551-rolling-on-machines-without-ssh.md) Rolling on machines that nobody can reach
+- [552](552-the-builds-critical-path.md) The build's critical path
 - [553](553-adding-a-standby-and-cutting-a-release.md) Two procedures that had never been followed
 - [560](560-web-ids-name-their-timeline.md) The web API after a loss of history
 - [561](561-the-manual.md) A manual for strangers
