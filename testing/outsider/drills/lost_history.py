@@ -57,9 +57,11 @@ def give_up_records(venue: Venue) -> None:
     def is_mended() -> bool:
         venue.start("up", "./meridian", "up", "-c", venue.directory)
         time.sleep(5)
-        for name, status in venue.statuses().items():
+        statuses = venue.statuses()
+        held = max((status.get("sequence", 0) for name, status in statuses.items() if name.startswith("relay")), default=0)
+        for name, status in statuses.items():
             if name.startswith("sequencer") and "waiting for an operator" in str(status["not_ready"]):
-                print(venue.attempt("override", name, "--reason", "a drill", "--accept-data-loss").stdout, end="")
+                print(venue.attempt("override", name, "--reason", "a drill", "--accept-data-loss", "--give-up-to", str(held)).stdout, end="")
             if "given up" in str(status["not_ready"]) and name.startswith("history"):
                 print(venue.attempt("rewind-history").stdout, end="")
         return venue.attempt("status").returncode == 0

@@ -17,9 +17,9 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.consensus.Consensus;
+import meridian.sequencer.consensus.Overrides;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.raft.RaftMember;
-import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.standby.Promotion;
 import meridian.sequencer.standby.Standby;
 import meridian.stream.block.Timelines;
@@ -155,12 +155,18 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
 
     private Object override(Map<String, String> parameters) throws IOException {
         String reason = required(parameters, "reason");
-        logDecision(reason);
-        Position end = consensus.overrides().overrideGuard();
-        node.admin().event("override", applier.sequence(), "history is taken to end at " + end + ": " + reason);
+        long giveUpTo = Long.parseLong(parameters.getOrDefault("give_up_to", "0"));
+        logDecision((giveUpTo > 0 ? "giving up the relays' records up to " + giveUpTo + ", " : "") + reason);
+        Overrides.DeclaredEnd end = consensus.overrides().overrideGuard(giveUpTo);
+        String last = end.lastSequence().isPresent()
+                ? "record " + end.lastSequence().getAsLong()
+                : "the last record of the best log";
+        node.admin().event("override", applier.sequence(), "history is taken to end at " + last + ": " + reason);
         return Map.of(
                 "history_ends_at",
-                end.toString(),
+                end.position().toString(),
+                "last_record",
+                last,
                 "warning",
                 "anything acknowledged after that is lost; empty an absent sequencer's disk before it returns");
     }

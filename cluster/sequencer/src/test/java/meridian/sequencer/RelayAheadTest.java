@@ -1,6 +1,7 @@
 package meridian.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every sequencer that held some acknowledged requests has lost them, and a relay has not. */
 @Timeout(180)
 class RelayAheadTest {
+    private static final String LAGGARD = "sequencer-3";
+
     @TempDir
     Path directory;
 
@@ -81,6 +84,72 @@ class RelayAheadTest {
 
             goOn(cluster, relay);
         }
+    }
+
+    @Test
+    void noMemberIsOverriddenUntilTheRelaysRecordsArePutBack() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode relay = startRelay(cluster)) {
+            leaveOnlyALaggardItsDisk(cluster, relay);
+            long held = relay.admin().sequence();
+
+            for (String member : cluster.names()) {
+                assertThatThrownBy(() -> override(cluster, member, 0))
+                        .hasMessageContainingAll(
+                                "relay-1 holds records up to " + held,
+                                "ends at record " + cluster.gauge(LAGGARD, "log_ends_at"),
+                                "`meridian put-back " + LAGGARD + "`",
+                                "--give-up-to " + held);
+                assertThat(cluster.directory(member).resolve("overridden")).doesNotExist();
+            }
+
+            cluster.post(LAGGARD, "/admin/put-back", Map.of("reason", "disks lost"));
+            overrideAll(cluster);
+            goOn(cluster, relay);
+        }
+    }
+
+    @Test
+    void theyAreGivenUpOnlyByAnOperatorWhoNamesTheLast() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode relay = startRelay(cluster)) {
+            leaveOnlyALaggardItsDisk(cluster, relay);
+            long held = relay.admin().sequence();
+            long kept = cluster.gauge(LAGGARD, "log_ends_at");
+
+            assertThatThrownBy(() -> override(cluster, LAGGARD, held - 1)).hasMessageContaining("--give-up-to " + held);
+            assertThat(override(cluster, LAGGARD, held)).isEqualTo("record " + kept);
+            override(cluster, "sequencer-1", held);
+
+            cluster.leader();
+            assertThat(cluster.directory(LAGGARD).resolve("overrides.log"))
+                    .content()
+                    .contains("giving up the relays' records up to " + held);
+        }
+    }
+
+    private static void leaveOnlyALaggardItsDisk(Cluster cluster, LiveNode relay) throws IOException {
+        List<String> members = cluster.names();
+        cluster.trade(100);
+        cluster.awaitAllApplied();
+        cluster.crash(LAGGARD);
+        tradeAndCrashAll(cluster, relay);
+        cluster.wipe("sequencer-1");
+        cluster.wipe("sequencer-2");
+        for (String member : members) {
+            cluster.start(member);
+        }
+        for (String member : members) {
+            cluster.await(
+                    "it to hear the relay",
+                    () -> cluster.whyNotReady(member)
+                            .matches(".*put-back.*lacks, up to " + relay.admin().sequence() + ",.*"));
+        }
+    }
+
+    private static Object override(Cluster cluster, String member, long giveUpTo) throws Exception {
+        Map<String, String> parameters = Map.of("reason", "disks lost", "give_up_to", Long.toString(giveUpTo));
+        return ((Map<?, ?>) cluster.post(member, "/admin/override", parameters)).get("last_record");
     }
 
     /** Their logs are equal, so each would put its checkpoint in the same place, and two would outvote the one with all. */
@@ -245,6 +314,7 @@ class RelayAheadTest {
     private static void overrideAll(Cluster cluster) throws Exception {
         for (String member : cluster.names()) {
             cluster.await("it to say why", () -> cluster.whyNotReady(member).contains("have their data"));
+            assertThat(cluster.whyNotReady(member)).doesNotContain("meridian found");
         }
         // Two elect a leader, which then vouches for the third.
         List<String> bestFirst = cluster.names().stream()

@@ -13,6 +13,7 @@ import meridian.platform.net.Network;
 import meridian.protocol.links.Feed;
 import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.Position;
+import meridian.sequencer.rejoin.StreamEnds;
 import meridian.stream.block.Block;
 import meridian.stream.net.Source;
 
@@ -46,6 +47,11 @@ public final class RelayCheck {
             return sequence > relaySequence
                     ? new Finding(end, Optional.of(ahead), sequence, all)
                     : new Finding(end, relay, relaySequence, all);
+        }
+
+        public StreamEnds ends() {
+            return new StreamEnds(
+                    end.state().sequence(), relay.map(NodeConfig::id).orElse(0), relaySequence);
         }
 
         public Optional<String> shortfall() {

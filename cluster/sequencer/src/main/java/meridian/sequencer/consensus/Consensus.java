@@ -29,6 +29,7 @@ import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.sequencer.rejoin.StreamEnds;
 import meridian.sequencer.standby.Standby;
 import meridian.sequencer.standby.Supersession;
 
@@ -301,7 +302,8 @@ public final class Consensus implements Duty {
                 time.venueClock().timeNanos(clock.nanoTime()),
                 reach,
                 fingerprints.at(fingerprintIndex),
-                lives);
+                lives,
+                finding.map(RelayCheck.Finding::ends).orElse(StreamEnds.UNKNOWN));
     }
 
     private static void set(Set<Flag> flags, Flag flag, boolean on) {

@@ -5,10 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.sequencer.apply.Applier;
@@ -19,6 +22,7 @@ import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.rejoin.BestLog;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
@@ -28,6 +32,11 @@ import meridian.stream.block.HistoryEnd;
 
 /** An operator's ways out of a lost quorum: see {@code docs/runbooks/lost-quorum.md}. For the admin port's threads. */
 public final class Overrides {
+    /** Longer than numbering a log and waiting for a silent relay take. */
+    private static final long PATIENCE_NANOS = 8_000_000_000L;
+
+    private static final long LOOK_NANOS = 5_000_000;
+
     private final Node node;
     private final Peers peers;
     private final RaftMember raft;
@@ -68,20 +77,55 @@ public final class Overrides {
         this.heardSinceOpening = heardSinceOpening;
     }
 
-    /** Returns where history now ends. */
-    public Position overrideGuard() throws IOException {
-        RatisServer ratis = raft.server();
-        if (ratis == null) {
-            throw new IllegalStateException("the Raft log is not open yet");
+    /** @param lastSequence unknown if the member that has that log did not say */
+    public record DeclaredEnd(Position position, OptionalLong lastSequence) {}
+
+    /**
+     * Blocks until the best log has been compared with the relays, or has had its time. Returns where history now ends.
+     *
+     * @param giveUpTo the last of the relays' records that the operator has agreed to lose, or 0
+     */
+    public DeclaredEnd overrideGuard(long giveUpTo) throws IOException {
+        long askedNanos = node.clock().nanoTime();
+        for (; ; LockSupport.parkNanos(LOOK_NANOS)) {
+            RatisServer ratis = raft.server();
+            if (ratis == null) {
+                throw new IllegalStateException("the Raft log is not open yet");
+            }
+            requireOneHistory();
+            long nowNanos = node.clock().nanoTime();
+            int answers = survey.reportsSince(askedNanos).size();
+            Report own = ownReport.apply(ratis);
+            List<Report> heard = heardSinceOpening.get();
+            BestLog best =
+                    new BestLog(with(own, heard), with(own, survey.reportsSince(nowNanos - Consensus.FRESH_NANOS)));
+            Optional<String> objection = guard.isTrusted() ? Optional.empty() : best.objection(giveUpTo, this::nameOf);
+            if (objection.isEmpty()) {
+                return new DeclaredEnd(override(own, heard), best.lastSequence());
+            }
+            // An earlier answer may be from before a put-back.
+            boolean settled = best.isComparedWithRelays() && !own.is(Flag.RELAYS_UNCHECKED) && answers >= heard.size();
+            if (settled || nowNanos - askedNanos > PATIENCE_NANOS) {
+                throw new IllegalStateException(objection.get());
+            }
         }
-        requireOneHistory();
-        Report own = ownReport.apply(ratis);
+    }
+
+    private Position override(Report own, List<Report> heard) throws IOException {
         // The guard answers nobody meanwhile, so no vote or report can show the override's effect without its mark.
         synchronized (guard) {
-            Position end = guard.override(own, heardSinceOpening.get());
+            Position end = guard.override(own, heard);
             continuity.onOverride();
             return end;
         }
+    }
+
+    private static List<Report> with(Report own, List<Report> peers) {
+        return Stream.concat(Stream.of(own), peers.stream()).toList();
+    }
+
+    private String nameOf(int nodeId) {
+        return node.cluster().node(nodeId).map(NodeConfig::name).orElse("node " + nodeId);
     }
 
     /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */

@@ -148,7 +148,11 @@ public final class RejoinGuard {
                         && (isNew || report.is(Flag.SURVEYED) || !report.last().equals(Position.NONE)));
         if (!membership.isMajority(intact)) {
             waitingFor = "an operator: only sequencers " + intact + " have their data, so acknowledged orders may be"
-                    + " missing. A new cluster begins with `meridian found`";
+                    + " missing. "
+                    + (isNew
+                            ? "A new cluster begins with `meridian found`, and one that has traded must not: see"
+                            : "See")
+                    + " the runbook for lost disks";
             return false;
         }
         return true;

@@ -30,8 +30,24 @@ public record Report(
         long venueNanos,
         long reach,
         long fingerprint,
-        Lives lives) {
+        Lives lives,
+        StreamEnds ends) {
     public static final long NO_FINGERPRINT = 0;
+
+    /** One that gives no numbers of records. */
+    public Report(
+            int id,
+            long term,
+            Position last,
+            Membership membership,
+            Set<Flag> flags,
+            long epochNanos,
+            long venueNanos,
+            long reach,
+            long fingerprint,
+            Lives lives) {
+        this(id, term, last, membership, flags, epochNanos, venueNanos, reach, fingerprint, lives, StreamEnds.UNKNOWN);
+    }
 
     /** On the wire by ordinal: add at the end. */
     public enum Flag {
@@ -105,7 +121,10 @@ public record Report(
                         .epochNanos(epochNanos)
                         .venueNanos(venueNanos)
                         .reach(reach)
-                        .fingerprint(fingerprint),
+                        .fingerprint(fingerprint)
+                        .logSequence(ends.logSequence())
+                        .relayId(ends.relayId())
+                        .relaySequence(ends.relaySequence()),
                 lives.encode(body).array());
     }
 
@@ -130,7 +149,8 @@ public record Report(
                 report.venueNanos(),
                 report.reach(),
                 report.fingerprint(),
-                Lives.decode(body)));
+                Lives.decode(body),
+                new StreamEnds(report.logSequence(), report.relayId(), report.relaySequence())));
     }
 
     private static Set<Flag> decodeFlags(long bits) {

@@ -121,7 +121,10 @@ public final class SequencerCommands {
     @Command(
             name = "override",
             description = "Let a waiting sequencer rejoin although nobody can vouch for its disk.",
-            footer = {"", "This can lose acknowledged orders. 'meridian status' says what the sequencer is waiting for."
+            footer = {
+                "",
+                "This can lose acknowledged orders. 'meridian status' says what the sequencer is waiting for.",
+                "It is refused while a relay holds records that 'meridian put-back' could restore."
             })
     public static final class OverrideGuard extends ClusterCommand {
         @Parameters(paramLabel = "SEQUENCER", description = "The one that waits.")
@@ -136,6 +139,14 @@ public final class SequencerCommands {
         @Option(names = "--accept-data-loss", description = "Required.")
         private boolean accepted;
 
+        // Off because it loses records that could be put back. Give it only as docs/runbooks/lost-disks.md says
+        // (journal/610).
+        @Option(
+                names = "--give-up-to",
+                paramLabel = "RECORD",
+                description = "Also lose the records up to this one that a relay holds, instead of putting them back.")
+        private long giveUpTo;
+
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
@@ -145,10 +156,14 @@ public final class SequencerCommands {
                 throw new OperatorException(name + ": " + state
                         + ". An override can lose acknowledged orders; if you mean it, add --accept-data-loss");
             }
-            JsonNode result = cluster.action(cluster.node(name), "override", Map.of("reason", reason));
+            JsonNode result = cluster.action(
+                    cluster.node(name),
+                    "override",
+                    giveUpTo == 0 ? Map.of("reason", reason) : Map.of("reason", reason, "give_up_to", giveUpTo));
             out().printf(
                             "History is taken to end at %s: %s.%n",
-                            result.path("history_ends_at").asText(),
+                            result.path("last_record")
+                                    .asText(result.path("history_ends_at").asText()),
                             result.path("warning").asText());
             return 0;
         }
