@@ -33,13 +33,11 @@
     <dependency>
       <groupId>org.quickfixj</groupId>
       <artifactId>quickfixj-core</artifactId>
-      <version>2.3.1</version>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.quickfixj</groupId>
       <artifactId>quickfixj-messages-fix44</artifactId>
-      <version>2.3.1</version>
       <scope>test</scope>
     </dependency>
     <dependency>

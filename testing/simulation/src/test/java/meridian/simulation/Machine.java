@@ -136,6 +136,7 @@ final class Machine implements AutoCloseable {
         int incarnation = venue.scheduler.between(1, Integer.MAX_VALUE - 1);
         SimulatedNode node =
                 new SimulatedNode(cluster, config, venue.newProcess(config.name(), host), venue.trace, incarnation);
+        node.setFinalVersion(venue.finalVersion);
         lives.add(node);
         stoppedByRecord = Long.MAX_VALUE;
         try {

@@ -11,6 +11,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.protocol.version.ClusterVersions;
 import meridian.simulator.Fabric;
 import meridian.simulator.Host;
 import meridian.simulator.Scheduler;
@@ -26,6 +27,9 @@ final class Venue implements AutoCloseable {
     final SimulatedLog log;
     final List<Machine> machines;
     final Clients clients;
+
+    /** What a node takes to be final when it starts. */
+    int finalVersion = ClusterVersions.FIRST;
 
     private final Path directory = Disks.newDirectory();
     private final List<InetSocketAddress> garbled = new ArrayList<>();

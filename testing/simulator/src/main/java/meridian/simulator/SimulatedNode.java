@@ -20,6 +20,7 @@ public final class SimulatedNode implements Node, AutoCloseable {
     private final SimulatedAdmin admin;
     private final int incarnation;
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private int finalVersion = Node.super.finalVersion();
 
     public SimulatedNode(
             ClusterConfig cluster, NodeConfig config, SimulatedProcess process, Trace trace, int incarnation) {
@@ -32,6 +33,16 @@ public final class SimulatedNode implements Node, AutoCloseable {
 
     public SimulatedProcess process() {
         return process;
+    }
+
+    /** Before it starts. Simulated links have no handshake through which it could hear of one. */
+    public void setFinalVersion(int version) {
+        finalVersion = version;
+    }
+
+    @Override
+    public int finalVersion() {
+        return finalVersion;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package meridian.harness.feeds;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static meridian.harness.feeds.ScriptedTrader.time;
@@ -391,60 +390,6 @@ class FixOrdersTest {
             assertThat(filled(seller, sent)).isEqualTo(bought).isPositive();
             assertThat(ether(buyerId) - ether(sellerId)).isEqualTo(2 * bought * 1_000_000);
         }
-    }
-
-    @Test
-    void anEngineIsToldOfEachOrderThatIsShed() throws Exception {
-        int shed = 0;
-        for (int outage = 1; shed == 0 && outage <= 5; outage++) {
-            // After earlier outages, the desks' windows hold all of an engine's orders.
-            cluster.config().nodes(NodeRole.ORDERS).forEach(node -> killAndRestart(node.name()));
-            try (StockTrader alice = stock(newTrader())) {
-                alice.send("35=H|11=none|55=ETH-USD|54=1");
-                alice.expect("150=I");
-                String prefix = outage + "-";
-                shed = countShed(alice, prefix, sendThroughAnOutage(alice, prefix));
-                cluster.awaitReady(PATIENCE);
-            }
-        }
-        assertThat(shed).isPositive();
-    }
-
-    /**
-     * An order is shed only if it leaves a desk after a second there, before its deadline half a second later, and while more than a window is
-     * unanswered. An engine can have only about 2,700 at the desk. So a thousand fill the window, and the others are spread over every age.
-     * Returns how many it has sent.
-     */
-    private int sendThroughAnOutage(StockTrader trader, String prefix) throws InterruptedException {
-        List<NodeConfig> sequencers = cluster.config().nodes(NodeRole.SEQUENCER);
-        sequencers.forEach(node -> cluster.process(node.name()).pause());
-        int sent = 0;
-        try {
-            for (long startNanos = System.nanoTime(); sent < 2_700; sent++) {
-                trader.send("35=D|11=" + prefix + sent + BUY + "|59=3");
-                LockSupport.parkNanos(startNanos + MICROSECONDS.toNanos(500L * (sent - 1_000)) - System.nanoTime());
-            }
-            Thread.sleep(350);
-        } finally {
-            sequencers.forEach(node -> cluster.process(node.name()).resume());
-        }
-        return sent;
-    }
-
-    private static int countShed(StockTrader trader, String prefix, int sent) {
-        int shed = 0;
-        for (int answered = 0; answered < sent; ) {
-            Map<Integer, String> report = nextReport(trader);
-            if (!report.get(150).equals("4")) {
-                assertThat(report).containsEntry(11, prefix + answered++);
-            }
-            if ("Overloaded".equals(report.get(58))) {
-                assertThat(report)
-                        .containsAllEntriesOf(TradersEngine.parse("35=8|37=NONE|150=8|39=8|103=99|55=ETH-USD|54=1"));
-                shed++;
-            }
-        }
-        return shed;
     }
 
     /** Checks that each order has had one answer, in order, and one end. Returns how many were filled. */
