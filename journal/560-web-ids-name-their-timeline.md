@@ -16,7 +16,7 @@ The name must contain the timeline in which the order was placed, and must not c
 | End every ID in the present timeline | Each cold start would rename all orders and fills, so a program would count its fills twice. Not built |
 | The core notes each trader's last request number when a timeline ends | Chosen. A name then follows from what every message has, and a server asks once for each key and timeline |
 
-A note takes 32 bytes, and is made only if the session has made a request since its last one. Notes are never removed, and are not counted in the footprint: 120,000 busy sessions add 4 MB at each cold start.
+A note takes 32 bytes, and is made only if the session has made a request since its last one. Notes are never removed, and are not counted in the footprint: 120,000 busy sessions add 4 MB at each cold start. [630](630-request-ends-are-bounded.md) has since counted and bounded them.
 
 A server judges an ID by the table of one timeline, so each request is sent only in that timeline. Each answer is also checked to come from one timeline, since listings, queries, feeds and the history reach a new one at different moments.
 

@@ -28,6 +28,7 @@ public final class Footprint extends DenseTable {
     /** Its trigger, its count, both records of a pair, and their indexes. */
     private static final long STOP_BYTES = 320;
 
+    private static final long REQUEST_END_BYTES = 32;
     private static final long ACCOUNT_ID_BYTES = 168;
     private static final long SESSION_ID_BYTES = 256;
 
@@ -140,6 +141,11 @@ public final class Footprint extends DenseTable {
         return bytes() + TRANSFER_BYTES * (1 + spellings) <= room();
     }
 
+    /** They may take half of what traders must leave, so no trader can deny them room, and they cannot stop withdrawals. */
+    boolean fitsRequestEnd() {
+        return bytes() + REQUEST_END_BYTES <= room() * 31 / 32;
+    }
+
     public boolean fitsCapacity(int orders) {
         return bytesAtCapacity(orders) <= room();
     }
@@ -192,6 +198,7 @@ public final class Footprint extends DenseTable {
                 + TAG_BYTES * get(ROW, MOST_TAGS)
                 + STOP_BYTES * get(ROW, MOST_WAITING)
                 + state.safeguardRows.bytes()
+                + REQUEST_END_BYTES * state.requestEnds.highestRow()
                 + ACCOUNT_BYTES * accounts
                 + SLAB_BYTES * slabs
                 + ACCOUNT_ID_BYTES * state.accounts.highestRow()

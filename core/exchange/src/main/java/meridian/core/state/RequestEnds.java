@@ -40,22 +40,29 @@ public final class RequestEnds extends DenseTable {
         }
     }
 
+    private final State state;
     private final Newest newest;
 
-    RequestEnds(Store store) {
-        super(store, LAYOUT);
-        newest = store.add(new Newest(store));
+    RequestEnds(State state) {
+        super(state.store, LAYOUT);
+        this.state = state;
+        newest = state.store.add(new Newest(state.store));
     }
 
+    /** A timeline cannot be refused, so on a venue with no memory left an end takes the place of the session's last one. */
     public void record(int session, int endedTimeline, long lastClientOrderId) {
-        int earlier = newest.of(session);
-        if (earlier == NONE || get(check(earlier), LAST_ID) != lastClientOrderId) {
-            int row = insert(highestRow() + 1L);
-            set(row, LAST_ID, lastClientOrderId);
-            set(row, NEXT_TIMELINE, endedTimeline + 1);
+        int row = newest.of(session);
+        if (row != NONE && get(check(row), LAST_ID) == lastClientOrderId) {
+            return;
+        }
+        if (row == NONE || state.footprint.fitsRequestEnd()) {
+            int earlier = row;
+            row = insert(highestRow() + 1L);
             set(row, EARLIER, earlier);
             newest.put(session, row);
         }
+        set(row, LAST_ID, lastClientOrderId);
+        set(row, NEXT_TIMELINE, endedTimeline + 1);
     }
 
     /** Newest first. */

@@ -33,7 +33,7 @@ public final class State {
     public final FixOrigins fixOrigins = store.add(new FixOrigins(store));
     public final Listeners listeners = new Listeners(accounts, sessions, logins);
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
-    public final RequestEnds requestEnds = store.add(new RequestEnds(store));
+    public final RequestEnds requestEnds = store.add(new RequestEnds(this));
     public final StreamEnds feedEnds = store.add(StreamEnds.named("feedEnds", store, timelines));
     public final ChangedAccounts changed = new ChangedAccounts(store);
     public final TouchedAccounts touched = new TouchedAccounts();

@@ -96,6 +96,7 @@ final class Duel {
             assertThat(model.unbackedMoney())
                     .as("seed %d: unbacked money", seed)
                     .isEmpty();
+            assertThat(core.footprintBytes()).as("seed %d: the footprint", seed).isEqualTo(model.footprintBytes());
             assertThat(core.chain())
                     .as("seed %d: the restored core's chain", seed)
                     .isEqualTo(unbroken.chain());

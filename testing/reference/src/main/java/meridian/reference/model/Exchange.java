@@ -256,6 +256,10 @@ public final class Exchange implements RecordHandler {
     }
 
     /** 0 before the first timeline. */
+    public long footprintBytes() {
+        return venue.memory.footprint();
+    }
+
     public long timelineId() {
         return venue.timelineId;
     }
@@ -314,6 +318,7 @@ public final class Exchange implements RecordHandler {
             venue.count(Case.TIMELINE_STARTED);
             venue.timelineId = started.timelineId();
             venue.sessions.values().forEach(session -> session.outdated = session.loggedIn);
+            venue.sessions.values().forEach(venue.memory::endRequests);
             prices.onTimelineStarted();
             clearing.onTimelineStarted();
             if (started.cause() == TimelineCause.Promoted

@@ -3,6 +3,7 @@ package meridian.reference.model;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 
 /** Section 9's footprint, heap and room. */
 final class Memory {
@@ -22,6 +23,7 @@ final class Memory {
         long mostExpiring;
         long highestProtectedId;
         long highestTimedId;
+        long requestEnds;
         long transfers;
         long transferTexts;
         long accounts;
@@ -38,6 +40,7 @@ final class Memory {
                     + 160 * mostTags
                     + 80 * mostExpiring
                     + 64 * (highestProtectedId + highestTimedId)
+                    + 32 * requestEnds
                     + 96 * transfers
                     + 96 * transferTexts
                     + 256 * accounts
@@ -55,6 +58,7 @@ final class Memory {
             copy.mostExpiring = mostExpiring;
             copy.highestProtectedId = highestProtectedId;
             copy.highestTimedId = highestTimedId;
+            copy.requestEnds = requestEnds;
             copy.transfers = transfers;
             copy.transferTexts = transferTexts;
             copy.accounts = accounts;
@@ -101,6 +105,23 @@ final class Memory {
     void takeExtra(Consumer<Counts> change) {
         checkExtra(change);
         apply(change);
+    }
+
+    /** For the end of a timeline. */
+    void endRequests(Session session) {
+        if (venue.finalVersion >= 4
+                && session.kind == SessionKind.Trader
+                && session.requests != session.requestsAtEnd) {
+            Counts more = after(next -> next.requestEnds++);
+            boolean replaces = session.requestsAtEnd >= 0 && more.footprint() > room() * 31 / 32;
+
+            counts = replaces ? counts : more;
+            session.requestsAtEnd = session.requests;
+        }
+    }
+
+    long footprint() {
+        return counts.footprint();
     }
 
     void forgetPassingState() {

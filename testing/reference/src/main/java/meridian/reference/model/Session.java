@@ -40,6 +40,8 @@ final class Session {
     boolean outdated;
     long requests;
     long responses;
+    /** As of its newest request end, or -1 if it has none. */
+    long requestsAtEnd = -1;
     /** 0 while it is off. */
     long timerNanos;
 
