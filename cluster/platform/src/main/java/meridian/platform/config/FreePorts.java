@@ -7,11 +7,8 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import meridian.platform.NodeConfig;
 
 /**
@@ -22,44 +19,33 @@ public final class FreePorts {
     private static final Path EPHEMERAL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int USUAL_END_PORT = 32_768;
     private static final int PORTS_SEARCHED = 14_720;
+    private static final int LEAST_ROOM_PORTS = 2_048;
     private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
-    private static final int BLOCK_PORTS = 128;
-    private static final int GROUPS_PER_BLOCK = BLOCK_PORTS / NodeConfig.MAX_PORTS - 1;
-    private static final int MAX_BLOCKS = 16;
-    private static final int CLAIM_ATTEMPTS = 1_000;
 
     private static final int END_PORT = endPort(ephemeralRange());
-    private static final int FIRST_PORT = Math.max(FIRST_UNPRIVILEGED_PORT, END_PORT - PORTS_SEARCHED);
+    private static final PortBlocks BLOCKS = new PortBlocks(
+            Math.max(FIRST_UNPRIVILEGED_PORT, END_PORT - PORTS_SEARCHED),
+            END_PORT,
+            FreePorts::claim,
+            port -> areFree(port, NodeConfig.MAX_PORTS));
 
+    /** A socket that nothing refers to would be closed. */
     private static final List<ServerSocket> CLAIMS = new ArrayList<>();
-    private static final Set<Integer> HELD = new HashSet<>();
-    private static int nextGroup;
 
     private FreePorts() {}
 
     /** The first of {@link NodeConfig#MAX_PORTS} free ports in a row. */
     public static synchronized int next() {
-        for (int attempt = 0; attempt < MAX_BLOCKS * GROUPS_PER_BLOCK; attempt++) {
-            int group = nextGroup++ % (MAX_BLOCKS * GROUPS_PER_BLOCK);
-            int block = group / GROUPS_PER_BLOCK;
-            if (block == CLAIMS.size()) {
-                CLAIMS.add(claimBlock());
-            }
-            int port = CLAIMS.get(block).getLocalPort() + (1 + group % GROUPS_PER_BLOCK) * NodeConfig.MAX_PORTS;
-            if (!HELD.contains(port) && areFree(port, NodeConfig.MAX_PORTS)) {
-                return port;
-            }
-        }
-        throw new IllegalStateException("all the ports that this process may use are taken");
+        return BLOCKS.next();
     }
 
     /** Ports are handed out again in turn, and those of a node that is down look free. This keeps them for its return. */
     public static synchronized void hold(int firstPort) {
-        HELD.add(firstPort);
+        BLOCKS.hold(firstPort);
     }
 
     public static synchronized void release(int firstPort) {
-        HELD.remove(firstPort);
+        BLOCKS.release(firstPort);
     }
 
     public static boolean areFree(int firstPort, int count) {
@@ -79,8 +65,8 @@ public final class FreePorts {
             return USUAL_END_PORT;
         }
         int firstEphemeral = Integer.parseInt(ephemeralRange.strip().split("\\s+")[0]);
-        int end = Math.min(USUAL_END_PORT, firstEphemeral - firstEphemeral % BLOCK_PORTS);
-        return end - FIRST_UNPRIVILEGED_PORT >= MAX_BLOCKS * BLOCK_PORTS ? end : USUAL_END_PORT;
+        int end = Math.min(USUAL_END_PORT, firstEphemeral - firstEphemeral % PortBlocks.BLOCK_PORTS);
+        return end - FIRST_UNPRIVILEGED_PORT >= LEAST_ROOM_PORTS ? end : USUAL_END_PORT;
     }
 
     private static String ephemeralRange() {
@@ -92,17 +78,12 @@ public final class FreePorts {
         }
     }
 
-    private static ServerSocket claimBlock() {
-        for (int attempt = 0; attempt < CLAIM_ATTEMPTS; attempt++) {
-            int port = FIRST_PORT
-                    + BLOCK_PORTS * ThreadLocalRandom.current().nextInt((END_PORT - FIRST_PORT) / BLOCK_PORTS);
-            try {
-                return bind(port);
-            } catch (IOException claimedByAnotherProcess) {
-                continue;
-            }
+    private static boolean claim(int port) {
+        try {
+            return CLAIMS.add(bind(port));
+        } catch (IOException claimedAlready) {
+            return false;
         }
-        throw new IllegalStateException("no free ports between " + FIRST_PORT + " and " + END_PORT);
     }
 
     private static ServerSocket bind(int port) throws IOException {
