@@ -1,11 +1,10 @@
 package meridian.core.theft;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.core.fixture.Sender;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
@@ -32,7 +31,9 @@ final class NamedOrders {
     private final Venue venue;
     private final Verdict verdict;
     private final ExtendedOrders extended;
-    private final Set<Name> used = new HashSet<>();
+    /** The last order that took each name. One that FIX has renamed still answers to its earlier names. */
+    private final Map<Name, OpenOrder> takers = new HashMap<>();
+
     private final Map<Account, Long> logons = new HashMap<>();
     private long msgSeqNum = 1;
 
@@ -47,11 +48,13 @@ final class NamedOrders {
         boolean byFix = step.other() % 2 == 0;
         long logon = byFix ? logOn(account) : 0;
         boolean wasOpen = open(account, tag).isPresent();
+        AtomicReference<OpenOrder> placed = new AtomicReference<>();
         extended.place(
                 step,
                 account,
                 book,
                 (order, message) -> {
+                    placed.set(order);
                     order.tag = tag;
                     message.tag(tag);
                     if (byFix) {
@@ -61,10 +64,10 @@ final class NamedOrders {
                 () -> "named " + tag + (byFix ? " by FIX" : ""));
         RejectReason rejection = venue.bookkeeper.rejection();
         if (rejection == null) {
-            used.add(new Name(account, tag));
+            takers.put(new Name(account, tag), placed.get());
         }
         if (rejection == RejectReason.DuplicateTag
-                ? !used.contains(new Name(account, tag))
+                ? !takers.containsKey(new Name(account, tag))
                 : rejection == null && wasOpen) {
             verdict.broken(Promise.ONE_ORDER, "%s of %s had the rejection %s", tag, account, rejection);
         }
@@ -81,7 +84,9 @@ final class NamedOrders {
         }
         OpenOrder target = tagged.get(step.choice() % tagged.size());
         String tag = target.tag;
-        OpenOrder own = open(account, tag).orElse(null);
+        OpenOrder own = Optional.ofNullable(takers.get(new Name(account, tag)))
+                .filter(account.orders::contains)
+                .orElse(null);
         boolean byFix = step.other() % 2 == 0;
         boolean cancels = step.style().market();
         long price = step.price().on(venue, target.book, target.side);
@@ -123,7 +128,7 @@ final class NamedOrders {
             verdict.reached(byFix ? Event.CHANGED_BY_FIX : Event.CHANGED_BY_TAG);
             if (byFix && !cancels) {
                 own.tag = newTag;
-                used.add(new Name(account, own.tag));
+                takers.put(new Name(account, own.tag), own);
             }
         }
     }
