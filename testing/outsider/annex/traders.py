@@ -7,6 +7,7 @@ from __future__ import annotations
 import asyncio
 import itertools
 import math
+import os
 import random
 import sys
 import time
@@ -211,7 +212,9 @@ async def main(venue: Venue) -> None:
     if venue.options["history"] == "1":
         again = Feed(venue, market.TRADERS[1], market.BOOKS)
         await until(lambda: all(again.last[book] >= last for book, last in feed.last.items()))
+    venue.output.flush()
     print("done", flush=True)
+    os._exit(0)  # A task that is just connecting can miss its cancellation, and asyncio would wait for it for ever.
 
 
 if __name__ == "__main__":
