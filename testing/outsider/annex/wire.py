@@ -43,7 +43,7 @@ class Venue:
 
 
 class Connection(asyncio.Protocol):
-    port = ""
+    port, password = "", PASSWORD
 
     def __init__(self, venue: Venue, session: int) -> None:
         self.venue, self.session, self.timeline = venue, session, ""
@@ -60,7 +60,7 @@ class Connection(asyncio.Protocol):
                 self.transport = transport = (await asyncio.wait_for(dialled, 1))[0]
                 self.unread, self.heard = b"", time.monotonic()
                 transport.write(b"" if self.venue.tls else with_sum(b""))
-                self.write(f"L{self.session:<6}{PASSWORD:<10}{self.position()}".encode())
+                self.write(f"L{self.session:<6}{self.password:<10}{self.position()}".encode())
                 for beat in itertools.takewhile(lambda _: self.is_alive(), itertools.count(1)):
                     await asyncio.sleep(0.05)
                     if beat % 20 == 0:

@@ -33,6 +33,7 @@ import quickfix.ThreadedSocketInitiator;
 /**
  * Readers of every kind: Followers FEEDS CLEARING NAME=SESSION=PASSWORD...
  * Each prints "NAME data VENUE_MILLIS NUMBER" for what it is given, and "NAME told TEXT" for a refusal. It judges nothing.
+ * A stock engine also prints "NAME fill SESSION ORDER_REF TAG".
  */
 public final class Followers {
     private static final int BOOK = 1, SUBSCRIBE = 200, SUBSCRIBED = 210, REFUSED = 211, FIRST_OF_A_FEED = 150, LAST_OF_A_FEED = 153;
@@ -159,6 +160,7 @@ public final class Followers {
             @Override
             public void fromApp(Message report, SessionID session) throws FieldNotFound {
                 data(name, report.getUtcTimeStamp(60).toInstant(ZoneOffset.UTC).toEpochMilli() * 1_000_000, report.getOptionalString(198).orElse("0") + " " + report.getOptionalString(17).orElse("-"));
+                if (report.isSetField(526)) System.out.println(name + " fill " + report.getString(526) + " " + report.getString(11) + " " + report.getOptionalString(583).orElse("-"));
             }
         }, new MemoryStoreFactory(), settings, null, new DefaultMessageFactory()).start();
     }
