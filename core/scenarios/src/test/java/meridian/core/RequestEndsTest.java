@@ -5,17 +5,20 @@ import static meridian.core.fixture.Exchange.DOLLARS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
 import meridian.core.fixture.Sender;
 import meridian.core.state.RequestEnds.End;
+import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.reference.model.Exchange;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Each restart of the whole venue adds to the state, and none can be refused. */
@@ -25,12 +28,19 @@ class RequestEndsTest {
     private static final int MANY_RESTARTS = 50;
 
     private final Exchange model = new Exchange(Cores.DEAF);
-    private final Crowd venue = new Crowd(0, 1, model);
+    private final Crowd venue = new Crowd(0, 0, model);
     private final Sender send = venue.send;
     private final int[] sessions = IntStream.rangeClosed(1, 1_000)
             .map(account -> venue.open(account, 1_000_000))
             .toArray();
     private int timelines;
+
+    @BeforeEach
+    void listABookThatNeedsNoIndex() {
+        send.listAsset(2, 0);
+        send.listing(1, InstrumentKind.Spot, 2, PRICE);
+        send.request(Sender.OPERATOR);
+    }
 
     @AfterEach
     void theModelHasTheSameFootprint() {
@@ -79,6 +89,28 @@ class RequestEndsTest {
                 .containsAll(before.subList(1, before.size()));
         send.withdraw(flatAccount, DOLLARS, 1);
         assertThat(venue.rejection()).isNull();
+    }
+
+    @Test
+    void anEndThatNamesAnOpenOrderStaysUntilThatOrderHasGone() {
+        fillWithOrders();
+        restartAfterARequestFromEach(MANY_RESTARTS);
+        IntStream.of(sessions).forEach(session -> send.massCancel(session, 0));
+        List<End> naming = new ArrayList<>();
+
+        for (int each = 0; each < MANY_RESTARTS; each++) {
+            venue.order(sessions[0], 1, Side.Buy, 1, PRICE);
+            assertThat(venue.rejection()).isNull();
+            send.startTimeline(++timelines, TimelineCause.ColdStart);
+            naming.add(endsOf(sessions[0]).get(0));
+            restartAfterARequestFromEach(2);
+        }
+        assertThat(endsOf(sessions[0])).containsAll(naming).hasSize(naming.size() + 1);
+
+        send.massCancel(sessions[0], 0);
+        venue.order(sessions[0], 1, Side.Buy, 1, PRICE);
+        restartAfterARequestFromEach(5);
+        assertThat(endsOf(sessions[0])).hasSize(naming.size() + 1);
     }
 
     @Test

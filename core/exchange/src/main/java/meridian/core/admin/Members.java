@@ -301,7 +301,7 @@ public final class Members {
         sessions.forEach(id -> {
             session.moveTo(id).setOutdated(logins.isLoggedIn(logins.check(id)));
             if (version.finalised() >= 4 && session.kind() == SessionKind.Trader) {
-                requestEnds.record(id, timelines.current() - 1, session.nextClientOrderId() - 1);
+                requestEnds.record(session, timelines.current() - 1);
             }
             if (followsALoss) {
                 logins.doubtFrom(id, session.lastResponseNumber() + 1);

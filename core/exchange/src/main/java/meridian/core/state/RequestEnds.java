@@ -1,11 +1,14 @@
 package meridian.core.state;
 
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
+import meridian.protocol.Quotes;
 
 /**
  * Each trader's last client order ID at the end of the timeline in which its session was opened, and of each later one in which it made a
@@ -49,20 +52,19 @@ public final class RequestEnds extends DenseTable {
         newest = state.store.add(new Newest(state.store));
     }
 
-    /** A timeline cannot be refused, so on a venue with no memory left an end takes the place of the session's last one. */
-    public void record(int session, int endedTimeline, long lastClientOrderId) {
-        int row = newest.of(session);
-        if (row != NONE && get(check(row), LAST_ID) == lastClientOrderId) {
+    /** A timeline cannot be refused, so on a venue with no memory left an end takes the row of one that names no open order. */
+    public void record(Session session, int endedTimeline) {
+        long lastId = session.nextClientOrderId() - 1;
+        int before = newest.of(session.id());
+        if (before != NONE && lastIdOf(before) == lastId) {
             return;
         }
-        if (row == NONE || state.footprint.fitsRequestEnd()) {
-            int earlier = row;
-            row = insert(highestRow() + 1L);
-            set(row, EARLIER, earlier);
-            newest.put(session, row);
-        }
-        set(row, LAST_ID, lastClientOrderId);
+        int freed = before == NONE || state.footprint.fitsRequestEnd() ? NONE : forgetOne(session);
+        int row = freed == NONE ? insert(highestRow() + 1L) : freed;
+        set(row, LAST_ID, lastId);
         set(row, NEXT_TIMELINE, endedTimeline + 1);
+        set(row, EARLIER, newest.of(session.id()));
+        newest.put(session.id(), row);
     }
 
     /** Newest first. */
@@ -70,5 +72,40 @@ public final class RequestEnds extends DenseTable {
         return IntStream.iterate(newest.of(session), row -> row != NONE, row -> getInt(row, EARLIER))
                 .mapToObj(row -> new End(getInt(check(row), NEXT_TIMELINE) - 1, get(row, LAST_ID)))
                 .toList();
+    }
+
+    /** Takes out the newest end whose timeline has left no order open, and returns its row, or else {@code NONE}. */
+    private int forgetOne(Session session) {
+        NavigableSet<Long> open = idsOfOpenOrders(session);
+        for (int later = NONE, row = newest.of(session.id()); row != NONE; later = row, row = getInt(row, EARLIER)) {
+            int earlier = getInt(check(row), EARLIER);
+            if (open.subSet(lastIdOf(earlier), false, lastIdOf(row), true).isEmpty()) {
+                if (later == NONE) {
+                    newest.put(session.id(), earlier);
+                } else {
+                    set(later, EARLIER, earlier);
+                }
+                return row;
+            }
+        }
+        return NONE;
+    }
+
+    private NavigableSet<Long> idsOfOpenOrders(Session session) {
+        NavigableSet<Long> ids = new TreeSet<>();
+        Account account = new Account(state.accounts).moveTo(session.account());
+        int lastBook = session.openOrders() == 0 ? 0 : state.instruments.highestRow();
+        int book = 0;
+        while (book < lastBook && (book = state.openOrders.nextBook(account, session.id(), book)) != 0) {
+            state.openOrders.visit(account, session.id(), book, 0, NONE, order -> {
+                ids.add(Quotes.clientOrderIdOf(state.orders.get(order, Order.ORDER_REF)));
+                return true;
+            });
+        }
+        return ids;
+    }
+
+    private long lastIdOf(int row) {
+        return row == NONE ? 0 : get(check(row), LAST_ID);
     }
 }

@@ -12,7 +12,7 @@ import meridian.protocol.sbe.TimeInForce;
 /** Section 15: one request that states all of a session's quotes on a book. */
 final class MassQuotes {
     private static final int MAX_ENTRIES = 20;
-    private static final long REF_PER_ENTRY = 100_000_000_000_000L;
+    static final long REF_PER_ENTRY = 100_000_000_000_000L;
 
     private final Venue venue;
     private final Payload payload;

@@ -111,12 +111,11 @@ final class Memory {
     void endRequests(Session session) {
         if (venue.finalVersion >= 4
                 && session.kind == SessionKind.Trader
-                && session.requests != session.requestsAtEnd) {
+                && !session.requestEnds.contains(session.requests)) {
             Counts more = after(next -> next.requestEnds++);
-            boolean replaces = session.requestsAtEnd >= 0 && more.footprint() > room() * 31 / 32;
-
+            boolean replaces = more.footprint() > room() * 31 / 32 && session.forgetRequestEnd();
             counts = replaces ? counts : more;
-            session.requestsAtEnd = session.requests;
+            session.requestEnds.add(session.requests);
         }
     }
 

@@ -5,8 +5,10 @@ import static meridian.reference.model.Rejection.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.Flag;
@@ -40,8 +42,8 @@ final class Session {
     boolean outdated;
     long requests;
     long responses;
-    /** As of its newest request end, or -1 if it has none. */
-    long requestsAtEnd = -1;
+    /** The last client order IDs of its request ends. */
+    final NavigableSet<Long> requestEnds = new TreeSet<>();
     /** 0 while it is off. */
     long timerNanos;
 
@@ -107,6 +109,18 @@ final class Session {
         for (int place = 0; place < 8; place++) {
             passwordMark |= ((byteAt.applyAsInt(8 + place) ^ byteAt.applyAsInt(40 + place)) & 0xFFL) << 8 * place;
         }
+    }
+
+    /** Returns whether it had one that covers no open order. */
+    boolean forgetRequestEnd() {
+        NavigableSet<Long> spare = new TreeSet<>(requestEnds);
+        for (Order order : ordersByRef.values()) {
+            Long covering = requestEnds.ceiling(order.ref % MassQuotes.REF_PER_ENTRY);
+            if (covering != null) {
+                spare.remove(covering);
+            }
+        }
+        return !spare.isEmpty() && requestEnds.remove(spare.last());
     }
 
     void limitResuming() {
