@@ -10,6 +10,8 @@ MARKS = [
     ("fault/*Changes", r"boolean asked = true;", '"FAULT:TRANSFER"', "true"),
     ("Leadership", r"long timeoutMillis = [^;]*;", '"urges"', "true"),
     ("LeaderWatch", r"leaderless = lost;", '"lost"', "lost"),
+    ("LeaderWatch", r"longestSilenceNanos = silenceNanos;", '"WARY:" + silenceNanos / 1_000_000', "true"),
+    ("Stopwatch", r"worstWaitsNanos.length - 1\);", '"WAIT:" + (nowNanos - dueNanos) / 1_000_000', "nowNanos - dueNanos > 20_000_000 && (nowNanos - dueNanos) >> 23 > worstWaitsNanos[slot] >> 23"),
     ("Election", r"void standAtOnce\(\) \{", '"stands"', "true"),
     ("Election", r"urgedBallot = begin\(true\);", '"saved"', "true"),
     ("raft/Inbox", r"private void onVote\([^{]*\{", '"asked"', "true"),

@@ -8,6 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.keys.KeyMaker;
 import meridian.platform.ClusterConfig;
@@ -59,6 +62,52 @@ class OutdatedKeysTest {
         assertThatThrownBy(() -> silent.awaitLeader(Duration.ofMillis(1)))
                 .hasMessageContaining("no sequencer answers")
                 .hasMessageNotContaining("keys.md");
+    }
+
+    @Test
+    void anOperatorWhoseKeyIsMissingIsToldSo() throws IOException {
+        Path file = clusterWithKeys();
+        Path key = deleteOwnKey(file);
+
+        try (LiveNode node = LiveNode.embedded(ClusterFile.read(file), "sequencer-1")) {
+            node.admin().action("put-back", parameters -> Map.of());
+
+            assertThat(onceItAnswers(file, "put-back sequencer-1 --reason test", "certificate"))
+                    .contains("has no key at " + key, "MERIDIAN_OPERATOR");
+            assertThat(Shell.on(file, "status").output()).contains("has no key at " + key, "MERIDIAN_OPERATOR");
+        }
+    }
+
+    @Test
+    void aCapacityThatIsNotShownIsNotTakenForZero() throws IOException {
+        Path file = clusterWithKeys();
+        deleteOwnKey(file);
+
+        try (LiveNode node = LiveNode.embedded(ClusterFile.read(file), "matching-1")) {
+            node.admin().gauge("capacity", "", () -> 2_000_000);
+            node.admin().gauge("heap_needed_bytes", "", () -> 1L << 50);
+
+            assertThat(onceItAnswers(file, "status", "could take a heap")).contains("the venue's capacity could take");
+        }
+    }
+
+    private static Path deleteOwnKey(Path file) throws IOException {
+        Path key = ClusterFile.read(file)
+                .keys()
+                .orElseThrow()
+                .operator(AdminClient.operatorName())
+                .privateKey();
+        Files.delete(key);
+        return key;
+    }
+
+    /** A first handshake can take longer than a command waits. */
+    private static String onceItAnswers(Path file, String command, String sign) {
+        return Await.found(
+                command,
+                Duration.ofMinutes(1),
+                "it never says '" + sign + "'",
+                () -> Optional.of(Shell.on(file, command).output()).filter(output -> output.contains(sign)));
     }
 
     private Path clusterWithKeys() throws IOException {

@@ -3,6 +3,7 @@ package meridian.operator.cluster;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.operator.OperatorException;
 
@@ -14,11 +15,18 @@ public final class Await {
 
     /** Returns once there is no reason left to wait; after the timeout, throws with the last reason given. */
     public static void until(String goal, Duration timeout, Supplier<Optional<String>> whyNot) {
+        until(goal, timeout, awaited -> {}, whyNot);
+    }
+
+    /** @param notices is given the goal and the reason after each look in vain */
+    public static void until(
+            String goal, Duration timeout, Consumer<String> notices, Supplier<Optional<String>> whyNot) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (Optional<String> reason = whyNot.get(); reason.isPresent(); reason = whyNot.get()) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new OperatorException("waited " + timeout.toSeconds() + " s for " + goal + ": " + reason.get());
             }
+            notices.accept(goal + ": " + reason.get());
             pause(RETRY_INTERVAL);
         }
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import meridian.operator.OperatorException;
@@ -98,6 +99,12 @@ public final class Cluster {
      * @param meanwhile may throw, to end a wait that has become hopeless
      */
     public void awaitReady(Collection<NodeConfig> nodes, Duration timeout, Runnable meanwhile) {
+        awaitReady(nodes, timeout, meanwhile, awaited -> {});
+    }
+
+    /** @param notices is given the nodes that are not ready, with their reasons, after each look in vain */
+    public void awaitReady(
+            Collection<NodeConfig> nodes, Duration timeout, Runnable meanwhile, Consumer<String> notices) {
         for (long deadlineNanos = System.nanoTime() + timeout.toNanos(); ; Await.pause(READY_INTERVAL)) {
             meanwhile.run();
             String reasons = statuses(nodes).stream()
@@ -109,6 +116,7 @@ public final class Cluster {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new OperatorException("not ready after " + timeout.toSeconds() + " s:" + reasons);
             }
+            notices.accept("these nodes:" + reasons);
         }
     }
 

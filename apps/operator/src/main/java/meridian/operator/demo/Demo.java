@@ -92,8 +92,11 @@ public final class Demo {
         int requestsEach = Burst.ORDERS_EACH + 1; // And a mass cancel.
         check(
                 burst.seller.hasOneOutcomeEach(requestsEach) && burst.buyer.hasOneOutcomeEach(requestsEach),
-                "each order has exactly one outcome: %,d accepted, %,d rejected"
-                        .formatted(sells + buys, 2 * Burst.ORDERS_EACH - sells - buys));
+                "each order has exactly one outcome: %,d accepted, %,d rejected%s"
+                        .formatted(
+                                sells + buys,
+                                2 * Burst.ORDERS_EACH - sells - buys,
+                                Tally.whyRejected(burst.seller, burst.buyer)));
         List<Long> executions = burst.seller.executionIds();
         check(
                 !executions.isEmpty()

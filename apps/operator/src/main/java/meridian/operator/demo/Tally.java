@@ -1,8 +1,14 @@
 package meridian.operator.demo;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.client.Response;
 
 /** Everything that one trader was told during the burst. */
@@ -36,6 +42,24 @@ final class Tally implements Consumer<Response> {
             }
         }
         return outcomes.size() + refusals == requests;
+    }
+
+    /** One for each request that was rejected, or that the library did not send. */
+    private synchronized Stream<String> rejectionReasons() {
+        return Stream.concat(
+                all(Response.Rejected.class).stream()
+                        .map(rejected -> rejected.reason().name()),
+                Collections.nCopies(refusals, "not sent, because too many were waiting").stream());
+    }
+
+    /** Such as " (3 DeadlinePassed; 1 Overloaded)", or nothing if all were accepted. */
+    static String whyRejected(Tally... tallies) {
+        Map<String, Long> counts = Stream.of(tallies)
+                .flatMap(Tally::rejectionReasons)
+                .collect(Collectors.groupingBy(reason -> reason, TreeMap::new, Collectors.counting()));
+        StringJoiner text = new StringJoiner("; ", " (", ")").setEmptyValue("");
+        counts.forEach((reason, count) -> text.add("%,d %s".formatted(count, reason)));
+        return text.toString();
     }
 
     List<Long> executionIds() {

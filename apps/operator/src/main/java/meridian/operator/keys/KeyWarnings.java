@@ -48,6 +48,9 @@ public final class KeyWarnings {
                 .flatMap(keys -> ClusterTls.expiryOf(keys.operator(AdminClient.operatorName())))
                 .filter(expiry -> expiry.isBefore(Instant.now().plus(NOTICE)))
                 .ifPresent(expiry -> warnings.add("Warning: your own key expires at " + expiry + "." + RUNBOOK));
+        cluster.keys()
+                .flatMap(AdminClient::missingKey)
+                .ifPresent(why -> warnings.add("Warning: you can act on no node, because " + why + "."));
         return warnings;
     }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
@@ -208,7 +209,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Fails at once, quoting its log, if one of the nodes is not running. */
     public void awaitReady(Collection<NodeConfig> nodes, Duration timeout) {
-        cluster.awaitReady(nodes, timeout, () -> requireRunning(nodes));
+        awaitReady(nodes, timeout, awaited -> {});
+    }
+
+    public void awaitReady(Collection<NodeConfig> nodes, Duration timeout, Consumer<String> notices) {
+        cluster.awaitReady(nodes, timeout, () -> requireRunning(nodes), notices);
     }
 
     /** Stops every process: those that serve clients first, the sequencers last. */

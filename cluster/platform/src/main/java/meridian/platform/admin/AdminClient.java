@@ -9,6 +9,8 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,6 +40,8 @@ public final class AdminClient {
     /** Null without keys. */
     private final Supplier<SSLSocketFactory> tls;
 
+    private final Optional<String> missingKey;
+
     /** The node has answered that it will not. After any other failure, what it did is not known. */
     public static final class Refusal extends IOException {
         private static final long serialVersionUID = 1;
@@ -57,16 +61,27 @@ public final class AdminClient {
                         present -> ClusterTls.forAdminClient(present, operator).getSocketFactory())
                 .orElse(null);
         tls = sockets == null ? null : () -> sockets;
+        missingKey = keys.flatMap(AdminClient::missingKey);
     }
 
     /** In a node's name, which can only read. */
     public AdminClient(NodeKeys own) {
         tls = own::forOthersAdminPorts;
+        missingKey = Optional.empty();
     }
 
     /** Who this process acts as. */
     public static String operatorName() {
         return System.getenv().getOrDefault("MERIDIAN_OPERATOR", System.getProperty("user.name"));
+    }
+
+    /** Says so if this machine has no key for the {@link #operatorName}. */
+    public static Optional<String> missingKey(Keys keys) {
+        Path key = keys.operator(operatorName()).privateKey();
+        return Files.exists(key)
+                ? Optional.empty()
+                : Optional.of("the operator '" + operatorName() + "' has no key at " + key
+                        + ". Set MERIDIAN_OPERATOR to the name of yours");
     }
 
     /** The node's {@code /status}, or nothing if it is down or does not answer within two seconds. */
@@ -138,6 +153,9 @@ public final class AdminClient {
             }
             if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
                 return connection.getInputStream().readAllBytes();
+            }
+            if (connection.getResponseCode() == HttpURLConnection.HTTP_FORBIDDEN && missingKey.isPresent()) {
+                throw new Refusal(uri.getPath() + " needs an operator's certificate, and " + missingKey.get());
             }
             InputStream error = connection.getErrorStream();
             throw new Refusal(

@@ -15,6 +15,7 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.cluster.WaitNotices;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
 import meridian.platform.NodeConfig;
@@ -89,7 +90,7 @@ public final class PromoteCommand extends ClusterCommand {
     }
 
     private void awaitStillRelays() {
-        Await.until("the stream to stop", PATIENCE, () -> {
+        Await.until("the stream to stop", PATIENCE, new WaitNotices(err()), () -> {
             List<Long> before = relayEnds();
             Await.pause(SETTLING);
             return Await.unless(before.equals(relayEnds()), "records still reach the relays of " + siteName);
@@ -151,7 +152,7 @@ public final class PromoteCommand extends ClusterCommand {
 
     private void awaitOutput(Promotion promotion) {
         String timeline = Timelines.nameOf(promotion.timelineId());
-        Await.until(siteName + " to give output", PATIENCE, () -> {
+        Await.until(siteName + " to give output", PATIENCE, new WaitNotices(err()), () -> {
             List<NodeStatus> statuses = cluster.statuses(site.nodes());
             boolean leads = statuses.stream()
                     .anyMatch(
@@ -160,7 +161,11 @@ public final class PromoteCommand extends ClusterCommand {
                     .anyMatch(status -> status.witnesses()
                             && status.ready()
                             && status.number("certified") > promotion.lastSequence());
-            return Await.unless(leads && certifies, "it gives none yet" + NodeStatus.troubles(statuses));
+            boolean replicaIsDown =
+                    statuses.stream().anyMatch(status -> status.node().isReplica() && !status.answered());
+            String advice =
+                    replicaIsDown ? ". A replica that was ahead of the relays halts, so start those that are down" : "";
+            return Await.unless(leads && certifies, "it gives none yet" + NodeStatus.troubles(statuses) + advice);
         });
     }
 }

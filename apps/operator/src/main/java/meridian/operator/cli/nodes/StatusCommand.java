@@ -124,9 +124,12 @@ public final class StatusCommand extends ClusterCommand {
                 .toList();
         if (!small.isEmpty()) {
             out.printf(
-                    "Warning: the venue's capacity of %d open orders could take a heap of %d MB, which is more than %s can have.%n"
+                    "Warning: the venue's capacity%s could take a heap of %d MB, which is more than %s can have.%n"
                             + "See docs/runbooks/venue-near-capacity.md.%n",
-                    small.get(0).number("capacity"),
+                    // Only operators are shown the number.
+                    small.get(0).json().has("capacity")
+                            ? " of " + small.get(0).number("capacity") + " open orders"
+                            : "",
                     small.get(0).number("heap_needed_bytes") >> 20,
                     String.join(", ", small.stream().map(NodeStatus::name).toList()));
         }

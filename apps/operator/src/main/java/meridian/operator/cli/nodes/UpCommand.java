@@ -13,6 +13,7 @@ import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
+import meridian.operator.cluster.WaitNotices;
 import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
@@ -206,7 +207,8 @@ public final class UpCommand extends ClusterCommand {
                 cluster.config().nodes().stream()
                         .filter(node -> !node.has(NodeRole.HISTORY))
                         .toList(),
-                START_TIMEOUT);
+                START_TIMEOUT,
+                new WaitNotices(err()));
         return cluster;
     }
 
@@ -216,7 +218,7 @@ public final class UpCommand extends ClusterCommand {
         try {
             out().printf("Starting %d nodes in %s%n", cluster.config().nodes().size(), cluster.directory());
             cluster.form(Set.of());
-            cluster.awaitReady(START_TIMEOUT);
+            cluster.awaitReady(cluster.config().nodes(), START_TIMEOUT, new WaitNotices(err()));
             if (!empty) {
                 ExampleVenue.seed(cluster.venue());
             }

@@ -1,0 +1,37 @@
+package meridian.operator.cluster;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Is given the reason for a wait at every look, and tells the operator once the wait is long, and when the reason has changed. */
+public final class WaitNotices implements Consumer<String> {
+    static final Duration INTERVAL = Duration.ofSeconds(10);
+
+    private final PrintWriter out;
+    private final LongSupplier nanoClock;
+    private long toldNanos;
+    private String told = "";
+
+    public WaitNotices(PrintWriter out) {
+        this(out, System::nanoTime);
+    }
+
+    WaitNotices(PrintWriter out, LongSupplier nanoClock) {
+        this.out = out;
+        this.nanoClock = nanoClock;
+        toldNanos = nanoClock.getAsLong();
+    }
+
+    @Override
+    public void accept(String awaited) {
+        long nowNanos = nanoClock.getAsLong();
+        if (nowNanos - toldNanos >= INTERVAL.toNanos() && !awaited.equals(told)) {
+            toldNanos = nowNanos;
+            told = awaited;
+            out.println("Still waiting for " + awaited);
+            out.flush();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package meridian.operator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.node.LiveNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WaitNoticesTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private final StringWriter output = new StringWriter();
+    private long nowNanos;
+    private final WaitNotices notices = new WaitNotices(new PrintWriter(output), () -> nowNanos);
+
+    @Test
+    void aShortWaitIsSilentAndALongOneGivesEachReasonOnce() {
+        var reasons = List.of("starting", "halted", "halted", "halted", "halted", "replaying")
+                .iterator();
+
+        Await.until("west", PATIENCE, notices, () -> {
+            nowNanos += WaitNotices.INTERVAL.toNanos() / 2;
+            return reasons.hasNext() ? Optional.of(reasons.next()) : Optional.empty();
+        });
+
+        assertThat(output.toString().lines())
+                .containsExactly("Still waiting for west: halted", "Still waiting for west: replaying");
+    }
+
+    @Test
+    void aNodeThatStaysUnreadyIsNamedWithItsReason(@TempDir Path directory) {
+        ClusterConfig config =
+                new ClusterLayout(directory).nodes(NodeRole.RELAY, 1).build();
+        try (LiveNode node = LiveNode.embedded(config, "relay-1")) {
+            node.admin()
+                    .readiness(
+                            "test",
+                            () -> Await.unless(output.toString().contains("an operator"), "waiting for an operator"));
+
+            new Cluster(config)
+                    .awaitReady(config.nodes(), PATIENCE, () -> nowNanos += WaitNotices.INTERVAL.toNanos(), notices);
+
+            assertThat(output.toString()).contains("Still waiting for", "relay-1: waiting for an operator");
+        }
+    }
+}
