@@ -30,7 +30,9 @@ Simulated traders ran on the local clusters, and not on the deployed ones. Resul
 7. The standby's only relay had been killed, and was two records behind its replicas. They halted at the promotion, and `promote` waited in silence until it was stopped after 150 s. Once the site's nodes were all started again, the rest of the runbook worked.
 8. `fund-insurance`, given again with its reference, exits with 1 although the money is booked.
 
-## Faults of the product, all open
+## Faults of the product
+
+All have since been mended ([610](610-override-asks-the-relays.md)).
 
 | Fault | To reproduce it |
 |---|---|

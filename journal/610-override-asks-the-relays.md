@@ -28,3 +28,17 @@ A relay that has been down since the sequencers started is not asked. Requiring 
 ## Tests
 
 `RelayAheadTest` has the refusal at each member and the way through it, on real sequencers. `BestLogTest` has the cases of the table.
+On a local cluster with simulated traders, one sequencer was killed 4 s before the two whose disks were then emptied. `override` refused, with 2,516 records at the relay and 1,240 in the log.
+After `put-back` it said that history ends at 2,516, an order was filled, and the hashes agreed.
+
+## The other faults of 590
+
+| Fault | Mend | Test |
+|---|---|---|
+| `status` suggested `found` after a `put-back` | It does so only while no log has any entry | `RelayAheadTest` |
+| "A capacity of 0" | The figure is confidential, so the warning leaves it out for a caller without a key | `OutdatedKeysTest` |
+| A missing operator's key | `status` warns, and a refused action names the file and the variable | `OutdatedKeysTest` |
+| `up` and `promote` waited in silence | After 10 s they give each node's reason, and again when that changes | `WaitNoticesTest` has the waiting. `up` was also run by hand |
+| `demo` gave no reasons | It counts rejections by their reason | `TallyTest` |
+
+Stumble 7's cause stays. A replica that has applied records beyond the promotion has to begin again from a snapshot, and halting is how it does so. Under systemd nobody has to act.
