@@ -158,9 +158,16 @@ public final class Faults implements AutoCloseable {
     /** For when every fault is over. */
     public LagJudge lagJudge(long startNanos, DeclaredOutages declared) throws IOException {
         List<Absence> absences = new ArrayList<>(changes.absences());
-        declared.absences().forEach(fault -> absences.add(fault.withCatchingUp(monitor::riskCaughtUpNanos)));
+        declared.absences().forEach(fault -> absences.add(fault.withCatchingUp(this::reportCatchingUp)));
         Timeline timeline = new Timeline(workload.phases());
         return new LagJudge(testbed.cluster().config(), health, timeline, startNanos, declared.read(), absences);
+    }
+
+    private OptionalLong reportCatchingUp(String node, long undoneNanos) {
+        OptionalLong caughtUp = monitor.riskCaughtUpNanos(node, undoneNanos);
+        caughtUp.ifPresent(nanos -> progress.accept(String.format(
+                "%s caught up %,d ms after its fault from outside", node, (nanos - undoneNanos) / 1_000_000)));
+        return caughtUp;
     }
 
     public List<RuleSwitch> switches() {
