@@ -16,7 +16,7 @@
 ## The test of a shed order
 
 It failed twice in the whole build, because nothing was shed, and passed when it ran alone. One engine can have about 2,700 orders at a desk, and after earlier outages a desk's window held them all.
-The test now restarts the desks before each of up to five outages. Five outages in a row without that shed 73, 34, 0, 0 and 0 orders, so its margin is small. We have not looked at why the window stays so wide.
+The test now restarts the desks before each of up to five outages. Five outages in a row without that shed 73, 34, 0, 0 and 0 orders, so its margin is small. [621](621-a-window-after-an-outage.md) says why the window stayed so wide.
 
 It is now `FixSheddingTest`, in simulated time, since on a real clock no pacing can be sure to hit half a second. QuickFIX/J runs on the simulator's network and clock, against the real front ends and replicas.
 Seven seeds each shed 298 to 328 orders in one outage. The engines must now also be told of exactly as many as the desks have counted.

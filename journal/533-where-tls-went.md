@@ -28,7 +28,7 @@ Each is one run on a 32-processor Zen 3 machine. The first two have the traffic 
 
 So TLS now takes 1.06 times the processor time, though the longer run spreads its compiling further. The desks alone take 1.13 times. **It still fails.** Nearly all late outcomes were in the first ten seconds, and the rest when the front end was killed.
 Five processors were idle, but the load's threads were 92% busy and the desks 82%. The eight desks that survive the kill have 7.5 processors of work before any handshake.
-[More threads](../experiments/tls-threads) should mend that, and have not been run. Nor has `peak.toml` with TLS.
+[622](622-a-failover-under-tls.md) gives them more threads.
 
 ## Wrong guess
 

@@ -1,11 +1,10 @@
 package meridian.client.session;
 
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import meridian.client.SessionConfig;
 import meridian.client.connection.Backoff;
 import meridian.client.connection.ServerRota;
@@ -27,8 +26,11 @@ final class GatewayChoice {
     private final Standby standby;
     private final Rebalancing rebalancing;
 
-    /** Only while the home is overdue, or its gateway has said to ask the others. */
+    /** Only while the home is overdue or seems out of reach, or its gateway has said to ask the others. */
     private Scouts scouts;
+
+    /** Until the next login: one that was serving the session when it left, and so is the likeliest to answer. */
+    private InetSocketAddress leftByChoice;
 
     private long connectNanos;
     private boolean closed;
@@ -54,7 +56,13 @@ final class GatewayChoice {
         return nowNanos - connectNanos < 0 ? null : dial.apply(rota.next());
     }
 
+    void leaveByChoice(GatewayConnection home) {
+        leftByChoice = home.gateway();
+        home.end(Session.LEFT_BY_CHOICE);
+    }
+
     void onLoggedIn(GatewayConnection home, long nowNanos) {
+        leftByChoice = null;
         rota.succeeded();
         rebalancing.onLoggedIn(home.gateway(), nowNanos);
         backoff.reset();
@@ -65,7 +73,7 @@ final class GatewayChoice {
      * and add a login to the load. So the home is kept until another gateway has shown itself to be better.
      */
     void review(GatewayConnection home, boolean ready, boolean paused, long nowNanos) {
-        if (overdueNanos(home, nowNanos) <= 0 && !home.saysToAskOthers()) {
+        if (overdueNanos(home, nowNanos) <= 0 && !home.saysToAskOthers() && !home.seemsOutOfReach()) {
             dismissScouts();
             if (ready && keepsAStandby) {
                 standby.poll(home, network, nowNanos);
@@ -77,7 +85,7 @@ final class GatewayChoice {
         }
         if (scouts == null) {
             rebalancing.dismiss();
-            scouts = new Scouts(otherZonesFirst(home), dial, sessionId, network.isEncrypted(), nowNanos);
+            scouts = new Scouts(likeliestFirst(home), dial, sessionId, network.isEncrypted(), nowNanos);
             scouts.beginWith(standby.take());
         }
         if (!moveIfBetter(home, nowNanos)) {
@@ -85,10 +93,9 @@ final class GatewayChoice {
         }
     }
 
-    private List<InetSocketAddress> otherZonesFirst(GatewayConnection home) {
-        var byNearness =
-                rota.othersThan(home.gateway()).stream().collect(Collectors.partitioningBy(home::hasNeighbour));
-        return Stream.concat(byNearness.get(false).stream(), byNearness.get(true).stream())
+    private List<InetSocketAddress> likeliestFirst(GatewayConnection home) {
+        return rota.othersThan(home.gateway()).stream()
+                .sorted(Comparator.comparing(home::hasNeighbour).thenComparing(other -> !other.equals(leftByChoice)))
                 .toList();
     }
 
@@ -116,7 +123,9 @@ final class GatewayChoice {
         Report needed = overdueNanos + OrderEntry.PATIENCE_NANOS / 2 >= best.offeredNanos()
                 ? Report.GIVES_OUTCOMES
                 : Report.PROMPT;
-        if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
+        if (home.seemsOutOfReach() && best.report().compareTo(Report.GIVES_OUTCOMES) >= 0) {
+            home.end("another gateway has answered first"); // No login has been sent, so the move adds none.
+        } else if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
             silentMoves.onMove(nowNanos);
             home.endForSilence(nowNanos);
         } else if (home.saysToLeaveFor(best)) {
@@ -137,7 +146,7 @@ final class GatewayChoice {
         if (preferred != null) {
             GatewayConnection spare = standby.take();
             standby.keep(preferred);
-            home.end(Session.LEFT_BY_CHOICE);
+            leaveByChoice(home);
             if (spare != null && (closed || spare.gateway().equals(preferred.gateway()))) {
                 spare.logOut();
             } else {
@@ -165,7 +174,7 @@ final class GatewayChoice {
     GatewayConnection successor(long nowNanos) {
         rebalancing.dismiss();
         connectNanos = nowNanos + (rota.failed() ? backoff.next() : 0);
-        GatewayConnection successor = scouts == null ? standby.take() : scouts.takeBest();
+        GatewayConnection successor = scouts == null ? standby.takeIfAnswering(nowNanos) : scouts.takeBest();
         dismissScouts();
         if (successor != null) {
             rota.continueAfter(successor.gateway());

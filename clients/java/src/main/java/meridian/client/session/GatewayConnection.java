@@ -26,6 +26,9 @@ final class GatewayConnection implements LinkHandler {
     private static final DirectBuffer MAY_MOVE = new Notice(Notice.Code.MAY_MOVE, 0, "?").encode();
     private static final long IDLE_PATIENCE_NANOS = Soup.HEARTBEAT_NANOS * 5 / 2;
 
+    /** A longer one may only show that this thread has not looked at its sockets. */
+    private static final long LONGEST_DIALLING_CYCLE_NANOS = MILLISECONDS.toNanos(35);
+
     /** With the time that a gateway's round takes, this leaves of the idle patience what a request has. */
     private static final DirectBuffer FEWER_HEARTBEATS = new Notice(Notice.Code.HEARTBEAT, 1_750, "ms").encode();
 
@@ -52,12 +55,14 @@ final class GatewayConnection implements LinkHandler {
     private long reassuredNanos;
 
     private long sentNanos;
+    private long diallingNanos;
+    private long diallingCycleNanos;
 
     GatewayConnection(Session session, ClientNetwork network, Clock clock, InetSocketAddress gateway) {
         this.session = session;
         this.clock = clock;
         this.gateway = gateway;
-        heardNanos = reassuredNanos = clock.nanoTime();
+        heardNanos = reassuredNanos = diallingCycleNanos = clock.nanoTime();
         link = network.connect(gateway, Wire.SOUP, this);
     }
 
@@ -83,6 +88,18 @@ final class GatewayConnection implements LinkHandler {
     /** Whether the gateway's machine has answered, which it does however busy the gateway is. */
     boolean hasReachedItsMachine() {
         return link.isOpen() || link.isHandshaking();
+    }
+
+    /** Whether TCP has had its head start, and has still not connected. */
+    boolean seemsOutOfReach() {
+        return !open && diallingNanos >= Scouts.DIALLING_HEAD_START_NANOS && !hasReachedItsMachine();
+    }
+
+    /** For a scout, whose gateway answers each heartbeat. */
+    boolean hasStoppedAnswering(long nowNanos) {
+        boolean missedTheLast = sentNanos - heardNanos > 0 && nowNanos - sentNanos > OrderEntry.PATIENCE_NANOS;
+        boolean missedAnEarlier = sentNanos - heardNanos > 3 * OrderEntry.SPARSE_HEARTBEAT_NANOS / 2;
+        return open && (missedTheLast || missedAnEarlier);
     }
 
     boolean wasOpened() {
@@ -173,7 +190,7 @@ final class GatewayConnection implements LinkHandler {
     }
 
     boolean isInDoubt(long nowNanos) {
-        return overdueNanos(nowNanos) > 0 || saysToAskOthers();
+        return overdueNanos(nowNanos) > 0 || saysToAskOthers() || seemsOutOfReach();
     }
 
     void endForSilence(long nowNanos) {
@@ -191,8 +208,12 @@ final class GatewayConnection implements LinkHandler {
 
     /** Heartbeats also keep a scout, or under TLS a login that has to wait, so that an outage makes nobody connect again. */
     void keepAlive(long nowNanos) {
-        if (!open && link.hasMovedUpWithin(OrderEntry.WAITING_HEARTBEAT_NANOS)) {
-            excuseSilence(nowNanos); // A scout would only add a handshake to the queues.
+        if (!open) {
+            diallingNanos += Math.min(nowNanos - diallingCycleNanos, LONGEST_DIALLING_CYCLE_NANOS);
+            diallingCycleNanos = nowNanos;
+            if (link.hasMovedUpWithin(OrderEntry.WAITING_HEARTBEAT_NANOS)) {
+                excuseSilence(nowNanos); // A scout would only add a handshake to the queues.
+            }
         }
         long intervalNanos = login == null || accepted ? OrderEntry.SPARSE_HEARTBEAT_NANOS : Soup.HEARTBEAT_NANOS;
         if (open && nowNanos - sentNanos > intervalNanos) {

@@ -17,7 +17,7 @@ final class Scouts {
     private static final long HEAD_START_NANOS = MILLISECONDS.toNanos(500);
 
     /** One that has not even reached its machine is in no queue, and has cost nobody anything. With several such, it is shared out. */
-    private static final long DIALLING_HEAD_START_NANOS = MILLISECONDS.toNanos(100);
+    static final long DIALLING_HEAD_START_NANOS = MILLISECONDS.toNanos(100);
 
     private static final long SHORTEST_REST_NANOS = MILLISECONDS.toNanos(100);
     private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(500);

@@ -193,7 +193,7 @@ public final class Session implements Duty {
     /** Drops the connection without a logout, and carries on at the next gateway. */
     public void changeGateway() {
         if (ready) {
-            connection.end(LEFT_BY_CHOICE);
+            gateways.leaveByChoice(connection);
         }
     }
 

@@ -154,6 +154,17 @@ final class Standby {
         return taken;
     }
 
+    /** A login on one that has stopped would wait out all of its patience. */
+    GatewayConnection takeIfAnswering(long nowNanos) {
+        GatewayConnection taken = take();
+        if (taken != null && taken.hasStoppedAnswering(nowNanos)) {
+            rota.continueAfter(taken.gateway());
+            taken.logOut();
+            return null;
+        }
+        return taken;
+    }
+
     /** A long rest from looking for a better one must not leave the session with none. */
     private void forgetScout() {
         if (tooNear) {

@@ -17,7 +17,7 @@ final class Health {
     private static final long STALLED_NANOS = MILLISECONDS.toNanos(350);
 
     /** An election is over in less than this, and a client that leaves now is still answered within 2 s. */
-    private static final long TROUBLE_NANOS = MILLISECONDS.toNanos(700);
+    static final long TROUBLE_NANOS = MILLISECONDS.toNanos(700);
 
     private static final long DOWN_NANOS = MILLISECONDS.toNanos(1_000);
 

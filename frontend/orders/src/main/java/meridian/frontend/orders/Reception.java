@@ -39,6 +39,8 @@ final class Reception {
     private static final int MOST_DESKS_BY_DEFAULT = 4;
     /** Such a machine runs other nodes too, and fewer desks do more in each cycle (journal/341). */
     private static final int MOST_DESKS_WHEN_SHARING = 2;
+    /** For each without it. Records add a quarter to a desk's work, and a failover adds handshakes (journal/533). */
+    private static final double DESKS_UNDER_TLS = 1.5;
 
     private final Node node;
     private final int deskCount;
@@ -67,9 +69,9 @@ final class Reception {
         long sharing = node.cluster().nodes(NodeRole.ORDERS).stream()
                 .filter(other -> other.host().equals(node.config().host()))
                 .count();
-        double fitting =
-                (double) Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_DESK / Math.max(1, sharing);
-        int most = sharing > 1 ? MOST_DESKS_WHEN_SHARING : MOST_DESKS_BY_DEFAULT;
+        double work = node.cluster().keys().isPresent() ? DESKS_UNDER_TLS : 1;
+        double fitting = work * Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_DESK / Math.max(1, sharing);
+        long most = sharing > 1 ? Math.round(work * MOST_DESKS_WHEN_SHARING) : MOST_DESKS_BY_DEFAULT;
         // A simulation must not depend on the machine that it runs on.
         return (int) (set > 0 ? set : Miniature.ON ? 1 : Math.min(most, Math.max(1, Math.round(fitting))));
     }

@@ -3,7 +3,6 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import meridian.platform.Miniature;
-import meridian.protocol.soup.OrderEntry;
 
 /**
  * For how long a calm venue has suddenly given no answer, as in an election, or when every round trip grows by that much. The {@link Window}
@@ -39,8 +38,8 @@ final class Silence {
         }
         double usual = calmPerNano * (nowNanos - heardNanos + BURST_NANOS);
         followsCalm &= (isLong() || !windowWasFull) && sent - sentBefore <= BURST_REQUESTS + Window.HEADROOM * usual;
-        // After an outage the backlog needs fair turns, which a long queue would only delay.
-        followsCalm &= nowNanos - heardNanos <= OrderEntry.WINDOW_NANOS;
+        // An election is over by then. An outage's backlog needs fair turns, which a long queue would only delay.
+        followsCalm &= nowNanos - heardNanos <= Health.TROUBLE_NANOS;
         presentNanos = followsCalm ? Math.min(LONGEST_NANOS, nowNanos - heardNanos) : 0;
     }
 
@@ -51,6 +50,11 @@ final class Silence {
     /** It goes as the backlog does, and quickly if the wider window has not been enough. */
     void onTrip(long tripNanos, boolean windowWasFull) {
         pastNanos = Math.min(windowWasFull ? pastNanos / 2 : pastNanos, tripNanos);
+    }
+
+    /** No trip may follow for a long while, and the next burst has no claim to the wider window. */
+    void onIdle() {
+        pastNanos = 0;
     }
 
     void onSample(boolean calm, double answeredPerNano, double weight) {

@@ -138,6 +138,8 @@ final class Window {
         if (tripHasRequests) {
             latency.onTrip(roundTripNanos, !wasFull && !stalled);
             silence.onTrip(roundTripNanos, wasFull);
+        } else if (inFlight() == 0) {
+            silence.onIdle();
         }
         tripHasRequests = sent > answered;
         tripStartNanos = nowNanos;

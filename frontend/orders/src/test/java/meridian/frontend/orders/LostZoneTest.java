@@ -16,11 +16,27 @@ class LostZoneTest {
 
     @Test
     void sessionsThatKnowOfNoZonesSoonGetPastMachinesThatAreOutOfReach() {
-        String[] hosts = IntStream.rangeClosed(1, FRONT_ENDS)
-                .mapToObj(number -> "10.0.3." + number)
-                .toArray(String[]::new);
+        loseAThird(onMachinesOfTheirOwn(), frontEnd -> frontEnd.host.isolate());
+    }
 
-        loseAThird(SteppedVenue.onMachines(hosts), frontEnd -> frontEnd.host.isolate());
+    @Test
+    void aSessionThatReconnectsByChoiceLosesLittleByDiallingThem() {
+        SteppedVenue venue = onMachinesOfTheirOwn();
+
+        Crowd crowd = reconnectAfterLosingAThird(venue, 4_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(150);
+        assertThat(crowd.refusals()).isZero();
+    }
+
+    @Test
+    void norDoesItLogInOnAStandbyThatHasStoppedAnswering() {
+        SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
+
+        Crowd crowd = reconnectAfterLosingAThird(venue, 7_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(150);
+        assertThat(crowd.refusals()).isZero();
     }
 
     @Test
@@ -68,6 +84,28 @@ class LostZoneTest {
         crowd.trade(30, 5_000);
 
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    private static SteppedVenue onMachinesOfTheirOwn() {
+        return SteppedVenue.onMachines(IntStream.rangeClosed(1, FRONT_ENDS)
+                .mapToObj(number -> "10.0.3." + number)
+                .toArray(String[]::new));
+    }
+
+    /** Each session reconnects eight times, a second apart. Only the waits from then on count. */
+    private static Crowd reconnectAfterLosingAThird(SteppedVenue venue, int millisLater) {
+        Crowd crowd = new Crowd(venue, 100);
+        venue.runMillis(10_000);
+        venue.frontEnds().subList(0, venue.frontEnds().size() / 3).forEach(frontEnd -> frontEnd.host.isolate());
+        venue.runMillis(millisLater);
+        for (int round = 0; round < 8; round++) {
+            for (LibraryClient trader : crowd.traders) {
+                trader.session.changeGateway();
+                trader.offerOrder();
+                crowd.trade(1, 10);
+            }
+        }
+        return crowd;
     }
 
     /** Six of eighteen fall silent, together with the leader. */

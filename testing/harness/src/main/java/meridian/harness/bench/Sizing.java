@@ -49,11 +49,11 @@ record Sizing(Workload workload, int cores, boolean tls) {
     private static final int LIGHT_RATE = 10_000;
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
 
-    /** A schedule with makers fills one thread, so it gets two where they fit. Other schedules gain nothing by that (journal/360). */
+    /** A schedule with makers, or under TLS, fills one thread, so it gets two where they fit. Other schedules gain nothing by that (journal/360). */
     int loadShares() {
         int doubled = 2 * schedules();
         boolean fit = doubled <= Math.min(cores / CORES_PER_LOAD_SHARE, workload.sessions());
-        return fit && workload.makers() > 0 && needsWarmUp() ? doubled : schedules();
+        return fit && (workload.makers() > 0 || tls) && needsWarmUp() ? doubled : schedules();
     }
 
     /** The traffic depends on this number. */
