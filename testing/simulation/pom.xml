@@ -121,7 +121,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>@{argLine} -Dmeridian.miniature=true -XX:+UseParallelGC -XX:ParallelGCThreads=2 -Xmx1g</argLine>
+          <argLine>@{argLine} -Dmeridian.miniature=true -XX:+UseParallelGC -XX:ParallelGCThreads=2 -XX:+UseTransparentHugePages -Xms2g -Xmx2g -Xmn1g</argLine>
         </configuration>
       </plugin>
     </plugins>
