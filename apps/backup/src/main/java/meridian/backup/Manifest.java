@@ -22,10 +22,12 @@ import meridian.stream.block.Block;
  * @param startsAfter the snapshot with which the backup begins, or 0 if it has the stream from the first record
  * @param digest of the block that ends at {@code sequence}
  * @param outputAfter it has the responses and reports of the records after this one, up to {@code outputThrough}
+ * @param sequencers their addresses, which tell the venue from a copy that was restored from this backup and so has its ID
  */
 public record Manifest(
         int format,
         long clusterId,
+        List<String> sequencers,
         long startsAfter,
         long sequence,
         long digest,
@@ -39,6 +41,10 @@ public record Manifest(
     private static final int CHECKSUM_LINE_BYTES = 9;
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    public Manifest {
+        sequencers = sequencers == null ? List.of() : sequencers; // Release 0.3.0 wrote none.
+    }
 
     /** Empty if it is missing or damaged. It also counts parts of the stream that were stored just before a crash. */
     public static Optional<Manifest> in(Place place) throws IOException {
@@ -59,6 +65,7 @@ public record Manifest(
         return new Manifest(
                 format,
                 clusterId,
+                sequencers,
                 startsAfter,
                 last.lastSequence(),
                 last.digest(),

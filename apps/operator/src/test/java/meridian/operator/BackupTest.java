@@ -142,7 +142,7 @@ class BackupTest extends BackupScene {
                         .status())
                 .isEqualTo(1);
         deposit(1_000);
-        assertThat(refusal(cluster.directory(), "backup --to " + place)).contains("has parted from");
+        assertThat(refusal(cluster.directory(), "backup --to " + place)).contains("a place of its own");
         assertThat(succeed("restore --verify --from " + place)).contains("The backup is sound");
     }
 
@@ -173,6 +173,7 @@ class BackupTest extends BackupScene {
 
         assertThat(hashAt(last)).isEqualTo(hash);
         deposit(1);
+        assertThat(refusal(cluster.directory(), "backup --to " + place)).contains("a place of its own");
         awaitHistory();
         assertThat(succeed("reconcile")).contains("no difference");
     }
@@ -182,6 +183,7 @@ class BackupTest extends BackupScene {
         create(layout().nodes(NodeRole.SEQUENCER, 3));
         form();
         long last = deposit(10).get(9).sequence();
+        deposit(1);
         Path place = home.resolve("backup");
         succeed("backup --to " + place);
         String hash = hashAt(last);
@@ -195,7 +197,8 @@ class BackupTest extends BackupScene {
         startAll();
 
         assertThat(hashAt(last)).isEqualTo(hash);
-        deposit(1);
+        deposit(1_000);
+        assertThat(refusal(cluster.directory(), "backup --to " + place)).contains("has parted from");
     }
 
     private Process keepUp(Place place) {

@@ -40,7 +40,7 @@ public final class Backup {
         this.clusterFile = clusterFile;
         this.networks = networks;
         this.place = place;
-        progress = new Progress(place, cluster.id());
+        progress = new Progress(place, cluster);
     }
 
     public Ages ages() {

@@ -1,11 +1,15 @@
 package meridian.backup.take;
 
 import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import meridian.backup.BackupException;
 import meridian.backup.Manifest;
 import meridian.backup.Names;
 import meridian.backup.place.Place;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterId;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.ChunkName;
@@ -14,6 +18,7 @@ import meridian.replica.peer.ChunkName;
 final class Progress {
     private final Place place;
     private final long clusterId;
+    private final List<String> sequencers;
     private boolean begun;
     private long startsAfter;
     private long sequence;
@@ -23,9 +28,13 @@ final class Progress {
     private long outputThrough;
 
     /** Goes on from the backup that is there, if there is one. */
-    Progress(Place place, long clusterId) throws IOException {
+    Progress(Place place, ClusterConfig cluster) throws IOException {
         this.place = place;
-        this.clusterId = clusterId;
+        clusterId = cluster.id();
+        sequencers = cluster.nodes().stream()
+                .filter(node -> node.has(NodeRole.SEQUENCER))
+                .map(node -> node.host() + ":" + node.port())
+                .toList();
         reload();
     }
 
@@ -44,6 +53,11 @@ final class Progress {
         if (manifest.clusterId() != clusterId) {
             throw new BackupException(place + " holds a backup of cluster " + ClusterId.text(manifest.clusterId())
                     + ", and this is " + ClusterId.text(clusterId) + ". Give each cluster a place of its own");
+        }
+        if (!manifest.sequencers().isEmpty() && Collections.disjoint(manifest.sequencers(), sequencers)) {
+            throw new BackupException(place + " holds a backup of the venue whose sequencers are at "
+                    + manifest.sequencers() + ", and this one's are at " + sequencers
+                    + ". Give a copy, or a venue that has moved, a place of its own");
         }
         begun = manifest.sequence() > manifest.startsAfter();
         startsAfter = manifest.startsAfter();
@@ -99,6 +113,7 @@ final class Progress {
             manifest = new Manifest(
                     Manifest.FORMAT,
                     clusterId,
+                    sequencers,
                     startsAfter,
                     sequence,
                     digest,
