@@ -220,6 +220,11 @@ public final class Migration {
                         .switchBack(losingNewRecords)
                         .ifPresent(aside -> progress.accept("Newer files are kept in " + aside));
             }
+            if (losingNewRecords && Files.exists(oldClusterFile)) {
+                Path aside = clusterFile.resolveSibling(clusterFile.getFileName() + ".undone");
+                Files.copy(clusterFile, aside, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+                progress.accept("The newer cluster file is kept as " + aside);
+            }
             restoreClusterFile();
         }
     }

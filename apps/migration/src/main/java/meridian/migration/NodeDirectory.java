@@ -15,6 +15,7 @@ import meridian.platform.disk.DataFormat;
 import meridian.platform.disk.DirectoryInUse;
 import meridian.platform.disk.OwnerOnly;
 import meridian.platform.disk.SharedDisk;
+import meridian.protocol.version.ClusterVersions;
 
 /**
  * Switches one node's directory from its old files to the new ones, and back, by renames alone. Either can be cut short anywhere,
@@ -55,9 +56,9 @@ public final class NodeDirectory {
         return format().equals(OLD_FORMAT);
     }
 
-    /** Whether the old release is shut out. */
+    /** Whether the old release is shut out. The format counts on with each cluster version that has been made final since. */
     boolean hasBegunToSwitch() throws IOException {
-        return format().equals(DataFormat.CURRENT);
+        return format().equals(DataFormat.CURRENT) || DataFormat.finalVersion(directory) > ClusterVersions.FIRST;
     }
 
     boolean hasSwitched() throws IOException {

@@ -15,6 +15,8 @@ import meridian.migration.format6.OldNode;
 import meridian.operator.local.Directories;
 import meridian.operator.local.StartRecords;
 import meridian.platform.config.FreePorts;
+import meridian.platform.disk.DataFormat;
+import meridian.protocol.version.ClusterVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,7 +99,7 @@ class MigrationTest {
 
     /** It follows docs/runbooks/migration.md, with copies of directories in place of rsync. */
     @Test
-    void nodesOnSeparateMachinesAreMigratedThroughCopiesAndCanGoBack() throws IOException {
+    void nodesOnSeparateMachinesAreMigratedThroughCopiesAndCanGoBack() throws IOException, InterruptedException {
         Path directory = home.resolve("venue");
         Path file = directory.resolve("cluster.toml");
         Path copies = home.resolve("copies");
@@ -114,7 +116,8 @@ class MigrationTest {
                     FileTrees.copy(node.directory(), copies.resolve(node.name()));
                 }
             }
-            Shell.succeed(directory, "migrate --copies " + copies + " --old-release " + OldCluster.release());
+            Shell.succeedInOwnProcess(
+                    directory, "migrate --copies " + copies + " --old-release " + OldCluster.release());
             for (OldNode node : nodes) {
                 FileTrees.copy(
                         copies.resolve(node.name()).resolve("format-7.new"),
@@ -134,6 +137,13 @@ class MigrationTest {
             Shell.succeed(directory, "down");
 
             assertThat(Shell.on(directory, "migrate --undo").output()).contains("--lose-new-records");
+            for (OldNode node : nodes) {
+                DataFormat.markFinal(node.directory(), ClusterVersions.FIRST + 1);
+            }
+            String newFile = Files.readString(file);
+            Shell.succeed(directory, "migrate");
+            assertThat(Shell.on(directory, "migrate --undo").output()).contains("--lose-new-records");
+            assertThat(file).hasContent(newFile);
             for (OldNode node : nodes) {
                 Shell.succeed(directory, "migrate --undo --lose-new-records --node-directory " + node.directory());
             }

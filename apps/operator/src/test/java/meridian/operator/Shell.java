@@ -2,13 +2,18 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.operator.cluster.Await;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
 
 /** Runs {@code meridian} commands inside the test's JVM. */
 final class Shell {
@@ -31,6 +36,19 @@ final class Shell {
         Result result = on(cluster, command);
         assertThat(result.status()).as(result.output()).isZero();
         return result.output();
+    }
+
+    /** For a command whose files must outlast its process. */
+    static void succeedInOwnProcess(Path cluster, String command) throws IOException, InterruptedException {
+        Process process = Jvm.process(
+                        Distribution.current(),
+                        List.of("-XX:TieredStopAtLevel=1"),
+                        Main.class,
+                        List.of((command + " --cluster " + cluster).split(" ")))
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
     }
 
     /** For a test that is not about orders: one that a busy machine has had rejected never executes, and is sent again. */

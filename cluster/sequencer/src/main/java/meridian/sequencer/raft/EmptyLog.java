@@ -1,6 +1,7 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.platform.ClusterConfig;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -12,13 +13,16 @@ public final class EmptyLog {
 
     /** For a node that is not running. The caller forces the files to the disk. */
     public static void write(Path nodeDirectory, ClusterConfig cluster, long term) throws IOException {
+        Path directory = RaftFiles.groupDirectory(nodeDirectory, cluster);
         try (RaftStorage storage = RaftStorage.newBuilder()
-                .setDirectory(RaftFiles.groupDirectory(nodeDirectory, cluster).toFile())
+                .setDirectory(directory.toFile())
                 .setOption(RaftStorage.StartupOption.FORMAT)
                 .setStorageFreeSpaceMin(SizeInBytes.ZERO)
                 .build()) {
             storage.initialize();
             storage.getMetadataFile().persist(org.apache.ratis.server.storage.RaftStorageMetadata.valueOf(term, null));
         }
+        // Ratis would delete it only when the process ends, after the caller has listed the files.
+        Files.delete(directory.resolve("in_use.lock"));
     }
 }
