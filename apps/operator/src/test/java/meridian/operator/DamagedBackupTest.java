@@ -95,8 +95,9 @@ class DamagedBackupTest extends BackupScene {
         succeed("backup --to " + backup);
         Files.write(backup.resolve("manifest"), manifest);
 
-        String restored = Shell.succeed(home.resolve("copy"), "restore --from " + backup);
-        startRestored(home.resolve("copy"));
+        cluster.config().nodes().forEach(node -> cluster.wipe(node.name()));
+        String restored = succeed("restore --from " + backup);
+        startAll();
         deposit(100);
         succeed("backup --to " + backup);
 
