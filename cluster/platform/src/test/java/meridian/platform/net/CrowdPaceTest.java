@@ -16,6 +16,15 @@ class CrowdPaceTest {
         assertThat(paceAfterATenthOfASecondAt(0, speakers)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1", "30, 15", "500, 20"})
+    void handshakesMayHaveHalfOfALongCycle(long cycleMillis, long budgetMillis) {
+        pace.paceNanos(nowNanos);
+        pace.paceNanos(nowNanos + 1_000_000 * cycleMillis);
+
+        assertThat(pace.taskBudgetNanos()).isEqualTo(1_000_000 * budgetMillis);
+    }
+
     private long paceAfterATenthOfASecondAt(int busyPercent, int speakers) {
         long[] readNanos = new long[speakers];
         for (int milli = 0; milli < 100; milli++) {

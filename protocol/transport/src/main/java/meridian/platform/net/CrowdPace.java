@@ -10,6 +10,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * With little to do a nap only adds to the wait (journal/247).
  */
 final class CrowdPace {
+    static final long LEAST_TASK_BUDGET_NANOS = MILLISECONDS.toNanos(1);
+    private static final long MOST_TASK_BUDGET_NANOS = MILLISECONDS.toNanos(20);
+
     private static final long SHORTEST_PACE_NANOS = MICROSECONDS.toNanos(300);
     private static final long LONGEST_PACE_NANOS = MILLISECONDS.toNanos(2);
     private static final double SHARE_WORTH_SAVING = 0.15;
@@ -19,6 +22,7 @@ final class CrowdPace {
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(20);
 
     private long cycleNanos;
+    private long lastCycleTookNanos;
     private long windowStartNanos;
     private long idleNanos;
     private long reads;
@@ -42,6 +46,7 @@ final class CrowdPace {
 
     /** Asked before each look. 0 if the thread should block on its sockets. */
     long paceNanos(long nowNanos) {
+        lastCycleTookNanos = nowNanos - cycleNanos;
         cycleNanos = nowNanos;
         long elapsedNanos = Math.abs(nowNanos - windowStartNanos);
         if (elapsedNanos >= WINDOW_NANOS) {
@@ -53,6 +58,14 @@ final class CrowdPace {
             windowStartNanos = nowNanos;
         }
         return paceNanos;
+    }
+
+    /**
+     * For what other threads have posted, which is mostly the steps of handshakes. They may have half of a cycle, or a busy thread would
+     * keep those who have lost their front end waiting for dozens of its long cycles (journal/622).
+     */
+    long taskBudgetNanos() {
+        return Math.max(LEAST_TASK_BUDGET_NANOS, Math.min(MOST_TASK_BUDGET_NANOS, lastCycleTookNanos / 2));
     }
 
     /** Time spent waiting for a processor counts as busy, so this also grows as the machine fills. */

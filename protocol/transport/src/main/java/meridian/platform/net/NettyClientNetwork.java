@@ -29,7 +29,6 @@ public class NettyClientNetwork implements ClientNetwork {
     static final int READS_PER_POLL = 4;
 
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     static {
         // Netty's leak detector names the code that forgot to release a buffer. It is off because it takes a stack
@@ -219,6 +218,10 @@ public class NettyClientNetwork implements ClientNetwork {
         return work;
     }
 
+    private long taskBudgetNanos() {
+        return CrowdPace.isCrowd(links.size()) ? crowd.taskBudgetNanos() : CrowdPace.LEAST_TASK_BUDGET_NANOS;
+    }
+
     private void endWait() {
         if (waiting) {
             waiting = false;
@@ -228,9 +231,9 @@ public class NettyClientNetwork implements ClientNetwork {
 
     private int blockAndLook(long maxWaitNanos) {
         if (maxWaitNanos >= transport.shortestWaitNanos()) {
-            return loop.run(maxWaitNanos, TASK_BUDGET_NANOS);
+            return loop.run(maxWaitNanos, taskBudgetNanos());
         }
-        int work = loop.runNow(TASK_BUDGET_NANOS);
+        int work = loop.runNow(taskBudgetNanos());
         return work > 0 || maxWaitNanos <= 0 ? work : napAndLook(maxWaitNanos);
     }
 
@@ -244,7 +247,7 @@ public class NettyClientNetwork implements ClientNetwork {
             parked = false;
         }
         lookedNanos = System.nanoTime();
-        return loop.runNow(TASK_BUDGET_NANOS);
+        return loop.runNow(taskBudgetNanos());
     }
 
     private int pollInIsolation(long maxWaitNanos) {
