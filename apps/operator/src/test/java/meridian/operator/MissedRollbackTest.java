@@ -20,6 +20,8 @@ import meridian.replica.snapshot.SnapshotStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissedRollbackTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -105,11 +107,20 @@ class MissedRollbackTest {
         }
     }
 
-    @Test
-    void theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks(@TempDir Path directory) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOlderBinaryStartsEvenIfBothSnapshottersHaveLostTheirDisks(
+            boolean reserveHasTheNewerRules, @TempDir Path directory) {
         try (LocalCluster cluster = create(directory)) {
             cluster.form(Set.of());
             cluster.awaitReady(PATIENCE);
+            if (reserveHasTheNewerRules) {
+                Shell.succeed(cluster.directory(), "snapshot");
+                Await.until("the witness to copy it", PATIENCE, () -> {
+                    var status = cluster.cluster().status(cluster.cluster().node("matching-1"));
+                    return Await.unless(status.number("snapshot_held") > 0, "it has not");
+                });
+            }
             Shell.succeed(cluster.directory(), "rollback");
             Shell.succeed(cluster.directory(), "snapshot");
             List<String> snapshotters = List.of("risk-1", "risk-2");

@@ -84,9 +84,7 @@ final class Cores {
      * cluster starts, the snapshotters may have yet to make one.
      */
     private void stopOrAwaitSnapshot(UnknownVersionException unknown, long nowNanos) {
-        boolean mayLookAgain = (startedWithoutSnapshot || parts.snapshotting != null)
-                && nowNanos - startNanos < SNAPSHOTTER_START_NANOS
-                && !node.site().nodes(NodeRole.SNAPSHOTTER).isEmpty();
+        boolean mayLookAgain = (startedWithoutSnapshot || parts.snapshotting != null) && mayAwaitASnapshot(nowNanos);
         life.follower().publishing().finishUnheard();
         node.admin()
                 .event(
@@ -101,14 +99,25 @@ final class Cores {
                     } else if (failure == null && mayLookAgain) {
                         wantsCore = true;
                     } else {
-                        haltUnlessASnapshotterIsSilent(unknown.getMessage());
+                        haltUnlessASnapshotMayCome(unknown.getMessage());
                     }
                 }));
     }
 
-    private void haltUnlessASnapshotterIsSilent(String unknownRules) {
+    private boolean mayAwaitASnapshot(long nowNanos) {
+        return nowNanos - startNanos < SNAPSHOTTER_START_NANOS
+                && !node.site().nodes(NodeRole.SNAPSHOTTER).isEmpty();
+    }
+
+    private void haltUnlessASnapshotMayCome(String unknownRules) {
         if (parts.loader.missedASnapshotter()) {
             LOG.warn("{}; a snapshotter that does not answer may hold a snapshot from after a rollback", unknownRules);
+            wantsCore = true;
+        } else if (parts.loader.foundNoneAtASnapshotter()
+                && mayAwaitASnapshot(node.clock().nanoTime())) {
+            LOG.warn(
+                    "{}; no snapshotter has a snapshot, so a witness may yet save one from after a rollback",
+                    unknownRules);
             wantsCore = true;
         } else {
             node.halt(unknownRules);
@@ -128,7 +137,7 @@ final class Cores {
             if (failure == null) {
                 followFrom(state);
             } else {
-                haltUnlessASnapshotterIsSilent(Objects.requireNonNullElse(
+                haltUnlessASnapshotMayCome(Objects.requireNonNullElse(
                         failure.getCause().getMessage(), failure.getCause().toString()));
             }
         });

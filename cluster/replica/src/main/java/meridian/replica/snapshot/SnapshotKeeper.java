@@ -210,8 +210,7 @@ public final class SnapshotKeeper {
 
     /** A snapshotter that has an earlier snapshot is about to save a later one, and a witness should not stop for that. */
     private boolean leavesOlderBinariesNoStart(Survey survey) {
-        return survey.newest() < lastChange
-                && survey.copies().stream().noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER));
+        return survey.newest() < lastChange && survey.foundNoneAtASnapshotter();
     }
 
     private CompletableFuture<Void> tidy(

@@ -24,6 +24,7 @@ public final class SnapshotLoader {
     private volatile long streamStart;
     private long lastLoadNanos;
     private boolean missedASnapshotter;
+    private boolean foundNoneAtASnapshotter;
 
     public SnapshotLoader(Node node, SnapshotStore store, SnapshotSources sources) {
         this.node = node;
@@ -75,7 +76,13 @@ public final class SnapshotLoader {
         return missedASnapshotter;
     }
 
+    /** Whether the last search found no copy at any snapshotter. After a change of the rules, a witness then saves one. */
+    public boolean foundNoneAtASnapshotter() {
+        return foundNoneAtASnapshotter;
+    }
+
     private List<Copy> copiesIn(Survey survey) {
+        foundNoneAtASnapshotter = survey.foundNoneAtASnapshotter();
         missedASnapshotter = survey.silent().stream().anyMatch(silent -> silent.has(NodeRole.SNAPSHOTTER));
         return survey.copies();
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.replica.snapshot.SnapshotSources.Copy;
 
 /**
@@ -29,6 +30,10 @@ record Survey(List<Copy> copies, List<NodeConfig> silent) {
                 .mapToLong(Copy::sequence)
                 .max()
                 .orElse(0);
+    }
+
+    boolean foundNoneAtASnapshotter() {
+        return copies.stream().noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER));
     }
 
     /** The oldest that the stream reaches back to, if it begins at this number. */
