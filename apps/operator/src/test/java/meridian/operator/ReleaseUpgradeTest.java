@@ -132,10 +132,7 @@ class ReleaseUpgradeTest {
         String named = System.getProperty("upgrade.old");
         return named != null
                 ? named
-                : OldCluster.builtBy(
-                                "../../.ci/old-release",
-                                ReleasedFormatsTest.commits().get(0))
-                        .toString();
+                : OldCluster.builtBy("../../.ci/old-release", "last-version").toString();
     }
 
     private void start(Path directory, String olderRelease) throws IOException {
