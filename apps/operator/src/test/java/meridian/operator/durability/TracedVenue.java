@@ -92,6 +92,7 @@ public final class TracedVenue {
                         .nodes(NodeRole.MARKETDATA, 0)
                         .nodes(NodeRole.DROPCOPY, 0)
                         .set(Setting.SEGMENT_MB, 1)
+                        .set(Setting.DISK_FULL_MB, 4) // Or the ballast would be most of the trace.
                         .set(Setting.WARM_UP_MS, 0),
                 node -> Launch.supervised());
     }
