@@ -21,7 +21,7 @@ class PortBlocksTest {
     @Test
     void processesThatStartClusterAfterClusterKeepToTheirShares() {
         Set<Integer> ofOthers = new HashSet<>();
-        for (int i = 1; i <= 11; i++) {
+        for (int i = 1; i <= 12; i++) {
             Set<Integer> own = Set.copyOf(take(process(), 5_000));
             assertThat(own).hasSize(8 * GROUPS_PER_BLOCK).noneMatch(ofOthers::contains);
             assertThat(claimed).hasSize(8 * i).doesNotContainAnyElementsOf(own);
