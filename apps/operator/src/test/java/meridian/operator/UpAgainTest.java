@@ -2,6 +2,8 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import meridian.operator.local.Launch;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UpAgainTest {
     @Test
-    void upWaitsForPricesFromAFeedThatOutlivedTheNodes(@TempDir Path home) {
+    void upWaitsForPricesFromAFeedThatOutlivedTheNodes(@TempDir Path home) throws IOException {
         Path directory = home.resolve("venue");
         try {
             Shell.succeed(directory, "up --base-port 0 --nodes sequencer=1,relay=1,matching=1,frontend=1,risk=1");
@@ -23,7 +25,10 @@ class UpAgainTest {
                         .nodes()
                         .forEach(node -> cluster.process(node.name()).kill());
 
-                assertThat(Shell.succeed(directory, "up")).contains("BTC-PERP has no index");
+                Files.writeString(directory.resolve("history.toml"), "file = \"missing/history.db\"\n");
+
+                assertThat(Shell.succeed(directory, "up")).contains("BTC-PERP has no index", "history-1 is not ready");
+                assertThat(Shell.on(directory, "fills 11").output()).contains("there is no directory", "missing");
                 cluster.indexFeed().resume();
             }
             assertThat(Shell.succeed(directory, "up")).doesNotContain("no index");

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -199,9 +200,19 @@ public record Maintenance(Cluster cluster, Duration patience) {
 
     /** Returns the sequence number of a snapshot newer than everything that had happened before the call. */
     public long takeSnapshot() {
+        return takeSnapshot(awaited -> {});
+    }
+
+    public long takeSnapshot(Consumer<String> notices) {
         long after = requestSnapshot();
         Await.until(
-                "a snapshot", patience, () -> Await.unless(newestSnapshot() > after, "no snapshotter has written one"));
+                "a snapshot",
+                patience,
+                notices,
+                () -> Await.unless(newestSnapshot() > after, "no snapshotter has written one")
+                        .map(why -> why
+                                + NodeStatus.troubles(
+                                        cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER)))));
         return newestSnapshot();
     }
 

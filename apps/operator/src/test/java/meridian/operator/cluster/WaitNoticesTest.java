@@ -7,7 +7,9 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import meridian.operator.upgrade.Maintenance;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -34,6 +36,27 @@ class WaitNoticesTest {
 
         assertThat(output.toString().lines())
                 .containsExactly("Still waiting for west: halted", "Still waiting for west: replaying");
+    }
+
+    @Test
+    void aSnapshotSaysWhatKeepsTheSnapshotter(@TempDir Path directory) {
+        ClusterConfig config = new ClusterLayout(directory)
+                .nodes(NodeRole.MATCHING, 1)
+                .nodes(NodeRole.SNAPSHOTTER, 1)
+                .build();
+        try (LiveNode witness = LiveNode.embedded(config, "matching-1");
+                LiveNode snapshotter = LiveNode.embedded(config, "snapshotter-1")) {
+            witness.admin().action("snapshot", parameters -> Map.of());
+            snapshotter.admin().readiness("test", () -> Optional.of("waiting for room"));
+            snapshotter.admin().gauge("snapshot", "", () -> output.toString().contains("for room") ? 7 : 0);
+            Cluster cluster = new Cluster(config);
+            cluster.awaitReady(List.of(witness.config()), PATIENCE, () -> {});
+
+            new Maintenance(cluster, PATIENCE)
+                    .takeSnapshot(notices.andThen(awaited -> nowNanos += WaitNotices.INTERVAL.toNanos()));
+
+            assertThat(output.toString()).contains("Still waiting for a snapshot", "snapshotter-1: waiting for room");
+        }
     }
 
     @Test

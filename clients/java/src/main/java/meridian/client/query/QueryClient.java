@@ -277,7 +277,8 @@ public final class QueryClient extends SoupReplicaConnection {
         } else if (templateId == QueryRefusedDecoder.TEMPLATE_ID) {
             RefusalReason reason = replies.only(new QueryRefusedDecoder()).reason();
             if (reason == RefusalReason.Behind) {
-                moveOn("it is behind the venue, or has not reached sequence number " + minSequence);
+                moveOn("it is behind the venue, or the venue has stopped"
+                        + (minSequence > 0 ? ", or it has not reached sequence number " + minSequence : ""));
             } else {
                 refusal = reason;
                 query = null;

@@ -1,5 +1,6 @@
 package meridian.history.sql;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.stream.IntStream;
@@ -63,7 +64,11 @@ final class SqliteDatabase implements Database {
         return values;
     }
 
-    private DataSource source(SQLiteConfig config) {
+    private DataSource source(SQLiteConfig config) throws SQLException {
+        Path directory = file.toAbsolutePath().getParent();
+        if (directory != null && !Files.isDirectory(directory)) {
+            throw new SQLException("there is no directory " + directory);
+        }
         config.setBusyTimeout(PATIENCE_MILLIS);
         config.setGetGeneratedKeys(false);
         SQLiteDataSource source = new SQLiteDataSource(config);

@@ -215,7 +215,9 @@ class RiskTest {
         alice.account(0);
         venue.replicas.forEach(replica -> replica.certifying = false);
         venue.indexPrice(1, 9_900);
-        assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("no front end answered");
+        assertThatThrownBy(() -> alice.account(0))
+                .hasMessageContaining("no front end answered")
+                .hasMessageNotContaining("sequence number 0");
 
         venue.replicas.forEach(replica -> replica.certifying = true);
         assertThatThrownBy(

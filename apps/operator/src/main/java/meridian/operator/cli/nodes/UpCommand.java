@@ -13,6 +13,7 @@ import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
+import meridian.operator.cluster.NodeStatus;
 import meridian.operator.cluster.WaitNotices;
 import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
@@ -262,6 +263,9 @@ public final class UpCommand extends ClusterCommand {
             out().printf("  %-11s %s%n", "web", awaitWebAddress(cluster));
         }
         out().printf("  %-11s %s%n", "passwords", cluster.passwords().file());
+        for (NodeStatus history : cluster.cluster().statuses(cluster.config().nodes(NodeRole.HISTORY))) {
+            history.whyNotReady().ifPresent(why -> out().printf("Note: %s is not ready: %s%n", history.name(), why));
+        }
         if (cluster.passwords().find(ExampleVenue.ALICE).isPresent()) {
             out().printf("%nSessions %d and %d are funded traders. Try:%n", ExampleVenue.ALICE, ExampleVenue.BOB);
             out().println("  ./meridian order buy 0.01 BTC-USD");

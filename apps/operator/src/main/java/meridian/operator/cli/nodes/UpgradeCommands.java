@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.WaitNotices;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.Maintenance;
@@ -118,7 +119,9 @@ public final class UpgradeCommands {
         @Override
         public Integer call() {
             Maintenance maintenance = new Maintenance(target.cluster(), Duration.ofMinutes(5));
-            out().printf("There is a certified snapshot at sequence %d.%n", maintenance.takeSnapshot());
+            out().printf(
+                            "There is a certified snapshot at sequence %d.%n",
+                            maintenance.takeSnapshot(new WaitNotices(err())));
             return 0;
         }
     }
