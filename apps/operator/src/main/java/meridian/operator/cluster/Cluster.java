@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -107,7 +108,8 @@ public final class Cluster {
             Collection<NodeConfig> nodes, Duration timeout, Runnable meanwhile, Consumer<String> notices) {
         for (long deadlineNanos = System.nanoTime() + timeout.toNanos(); ; Await.pause(READY_INTERVAL)) {
             meanwhile.run();
-            String reasons = statuses(nodes).stream()
+            List<NodeStatus> statuses = statuses(nodes);
+            String reasons = statuses.stream()
                     .flatMap(status -> status.whyNotReady().map(why -> "\n  " + status.name() + ": " + why).stream())
                     .collect(Collectors.joining());
             if (reasons.isEmpty()) {
@@ -116,8 +118,17 @@ public final class Cluster {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new OperatorException("not ready after " + timeout.toSeconds() + " s:" + reasons);
             }
-            notices.accept("these nodes:" + reasons);
+            notices.accept("these nodes:" + byReason(statuses));
         }
+    }
+
+    private static String byReason(List<NodeStatus> statuses) {
+        Map<String, String> names = new LinkedHashMap<>();
+        statuses.forEach(status -> status.whyNotReady()
+                .ifPresent(why -> names.merge(why, status.name(), (some, next) -> some + ", " + next)));
+        return names.entrySet().stream()
+                .map(group -> "\n  " + group.getValue() + ": " + group.getKey())
+                .collect(Collectors.joining());
     }
 
     public Optional<NodeStatus> leader() {

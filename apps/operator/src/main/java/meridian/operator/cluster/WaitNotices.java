@@ -5,12 +5,13 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** Is given the reason for a wait at every look, and tells the operator once the wait is long, and when the reason has changed. */
+/** Is given the reason for a wait at every look, and tells the operator once the wait is long, and ever more seldom when the reason has changed. */
 public final class WaitNotices implements Consumer<String> {
     static final Duration INTERVAL = Duration.ofSeconds(10);
 
     private final PrintWriter out;
     private final LongSupplier nanoClock;
+    private long intervalNanos = INTERVAL.toNanos();
     private long toldNanos;
     private String told = "";
 
@@ -27,8 +28,9 @@ public final class WaitNotices implements Consumer<String> {
     @Override
     public void accept(String awaited) {
         long nowNanos = nanoClock.getAsLong();
-        if (nowNanos - toldNanos >= INTERVAL.toNanos() && !awaited.equals(told)) {
+        if (nowNanos - toldNanos >= intervalNanos && !awaited.equals(told)) {
             toldNanos = nowNanos;
+            intervalNanos *= 2;
             told = awaited;
             out.println("Still waiting for " + awaited);
             out.flush();
