@@ -20,7 +20,7 @@ And any one feed could set the index within a step of another's word, however ol
 
 ## Fix
 
-We wrote down [what is wanted](../../docs/solvency.md#what-three-feeds-guarantee), and made [the rule](../../docs/rules.md#prices) anew from that.
+We wrote down [what is wanted](../../docs/solvency.md#what-three-feeds-guarantee), and made [the rule](../../docs/rules/perpetuals.md#prices) anew from that.
 
 - **The index goes only as far as two feeds have gone,** and is only as new as the older of the two words. No feed overtakes another.
 - **A word has its vote for 6 s from its arrival,** or 3 s if the book has had only two feeds. The latest word keeps it until the index has caught up, so feeds may be as slow as they like.

@@ -16,7 +16,7 @@ The directories took a slab for each book and range of account IDs. The core kne
 
 ## Fix
 
-Directories go by an account's place in the order of opening. Replicas announce their heaps in `NodeAlive`, and with keys only they may. The core reckons a [footprint](../../docs/rules.md#9-operators-and-nodes)
+Directories go by an account's place in the order of opening. Replicas announce their heaps in `NodeAlive`, and with keys only they may. The core reckons a [footprint](../../docs/rules/operators.md#9-operators-and-nodes)
 from the state alone, and refuses with `VenueFull` whatever would take it past two fifths of the smallest heap. Traders are stopped a sixteenth earlier, so that withdrawals go on, and can always close.
 Order indexes are kept packed, and a slab that they leave is used again.
 
