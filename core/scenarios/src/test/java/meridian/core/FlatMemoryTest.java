@@ -40,8 +40,6 @@ class FlatMemoryTest {
 
     public static void main(String[] arguments) throws IOException {
         if (!Store.liesInHeap()) {
-            assertThat(Store.hasPrefetchInstruction())
-                    .isEqualTo(System.getProperty("os.arch").equals("amd64"));
             abandonFourGigabytes();
             assertThat(residentPages()).isLessThan(250_000);
         }

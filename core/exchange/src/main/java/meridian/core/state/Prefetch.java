@@ -9,10 +9,10 @@ import meridian.protocol.sbe.Side;
 /**
  * Brings into the cache what a few coming requests will need, and changes nothing.
  *
- * <p>A request follows chains of five or so lookups, each waiting for memory before the next can start. But a
- * processor overlaps fetches that stand close together and do not depend on each other. So this
- * takes one <i>step</i> along all the chains at a time: it lists the {@link WantedLines} from what is already cached, and then fetches them
- * all at once. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
+ * <p>A request follows chains of five or so lookups, each waiting for memory before the next can start. Java has no
+ * prefetch instruction, but a processor overlaps loads that stand close together and do not depend on each other. So this
+ * takes one <i>step</i> along all the chains at a time: it lists the {@link Wanted} lines from what is already cached, and then touches them
+ * in tight loops. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
     /** The most that may be expected at once. */

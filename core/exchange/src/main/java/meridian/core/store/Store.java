@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /** All the tables, and the hash of their logical content. */
 public final class Store {
     public final SpareSlabs spares = new SpareSlabs();
-    public final WantedLines wanted = new WantedLines(spares.memory);
+    public final WantedLines wanted = new WantedLines();
 
     long hash;
 
@@ -57,11 +57,6 @@ public final class Store {
     /** Otherwise every state of this process lies in {@link FlatMemory}. */
     public static boolean liesInHeap() {
         return !Slabs.FLAT;
-    }
-
-    /** Otherwise it reads ahead with loads, which is slower. */
-    public static boolean hasPrefetchInstruction() {
-        return PrefetchInstruction.IN_USE;
     }
 
     public long hash() {
