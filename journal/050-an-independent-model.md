@@ -5,7 +5,7 @@
 **Options** (reasoned).
 - *Invariants only*, such as conservation and matching fills. They miss a wrong queue position, fee or rejection.
 - *Replay through the core.* It finds faults of delivery, and none of the core's.
-- *A plain model by another author, from `docs/rules.md` only.* It costs a second implementation and a rule book exact to
+- *A plain model, written separately from `docs/rules.md` only.* It costs a second implementation and a rule book exact to
   the byte. We chose this. The model sums every margin afresh, keeps objects in collections, and rejects by exception.
 
 **Result.** Core and model agreed on the first run: 10 million hostile records, then 100 million more, with the core

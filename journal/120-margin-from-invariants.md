@@ -69,7 +69,7 @@ simpler, but a trader with a take-profit could then not close at market.
 
 ## What the checks found
 
-The search for theft ([123](123-a-search-for-theft.md)) and the model's author ([124](124-a-model-for-the-new-rules.md)) found five mistakes in the first text,
+The search for theft ([123](123-a-search-for-theft.md)) and writing the reference model ([124](124-a-model-for-the-new-rules.md)) found five mistakes in the first text,
 none of them a theft of more than an atom: a healthy account that could not close a tiny position, a liquidation that took one record for each of 333,333 tiers, a
 position too large for one order, a debt left by a spot sale, and a bound stated against the wrong mark. The independent attack is in
 [127](127-robbing-the-new-rules.md).

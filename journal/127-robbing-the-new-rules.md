@@ -1,7 +1,7 @@
 # 127: Robbing the new rules
 
 **Problem.** The [search for theft](123-a-search-for-theft.md) found nothing in 100 million steps. But it judges by the rules' own invariants, and it
-assumes that liquidation keeps up. So somebody who had not written the rules attacked them by hand, with any number of accounts and perfect timing.
+assumes that liquidation keeps up. So a model that had not written the rules attacked them case by case, with any number of accounts and perfect timing.
 
 **Method.** Each attack ran against the real `Core`, and where time mattered with the real `Liquidator` on a simulated clock, as one risk replica with no
 network delay. The terms were the command line's, in satoshis and cents, unless stated. *The fall* below is 0.5% a second for a minute, against a long of

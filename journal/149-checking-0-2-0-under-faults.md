@@ -1,7 +1,7 @@
 # 149: The promises under faults, after the new rules and formats
 
 **Problem.** Since `57e8122` the Raft entry format, the scan of segments, the entries in flight, the relays' voting and the rules had all changed.
-The benchmark had also begun to count late rejections and lagging feeds. Somebody who wrote none of it ran the instruments again. Every run is below.
+The benchmark had also begun to count late rejections and lagging feeds. A model that wrote none of it ran the instruments again. Every run is below.
 
 **No run lost, repeated or altered anything. Two things were late:** drop copy, which is fixed, and the backlog after an outage, which is not.
 

@@ -1,6 +1,6 @@
 # 187: What the old tests found in the new order entry
 
-**Problem.** Order entry was rewritten as a front end with replicas behind it, and its tests were ported by somebody who had not written it. The old
+**Problem.** Order entry was rewritten as a front end with replicas behind it, and its tests were ported by a model that had not written it. The old
 tests stepped one object that was both socket and core. They now step three front ends and three replicas, which fail apart, on one thread and a
 simulated clock. A request that is turned away before it reaches a book costs a stepped replica a fifth of an order, which is within what
 [184](184-shedding-without-folds.md) measured (an eighth to two fifths). The times below are simulated, so they repeat exactly.

@@ -1,6 +1,6 @@
 # 190: The promises under faults, with front ends and shared replicas
 
-**Problem.** The venue had been rebuilt, and somebody who wrote none of it was to hold it to its promises. The audit had been ported, but it ran only the spread layout,
+**Problem.** The venue had been rebuilt, and a model that wrote none of it was to hold it to its promises. The audit had been ported, but it ran only the spread layout,
 which is not the default. It had checks for shedding, but its load never used up the credits, so nothing was shed. Nothing in it measured whether a replica's fault is noticed, or how
 soon a front end takes logins.
 

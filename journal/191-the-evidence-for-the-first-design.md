@@ -93,7 +93,7 @@ files or the client's pooled requests. A leader that goes on proposing while its
 
 ## Changes to the fault tests
 
-These were read by somebody who did not make them. No limit or seed of an existing fault test has changed since `d289af1`, and no timing but the simulated leader's disk.
+These were read by a model that did not make them. No limit or seed of an existing fault test has changed since `d289af1`, and no timing but the simulated leader's disk.
 Workloads have changed only as the rewritten rules required: in their listings, their units and what the generator sends.
 
 | Change | As strict as before? | It fails if |

@@ -1,6 +1,6 @@
 # 192: The promises, checked from outside
 
-**Problem.** Of the 67 [promises](../docs/promises.md) at c2afe8e, 42 were broken, and the project's own checks had found few of those. Many fixes were then made at once. Somebody who wrote none of them
+**Problem.** Of the 67 [promises](../docs/promises.md) at c2afe8e, 42 were broken, and the project's own checks had found few of those. Many fixes were then made at once. A model that wrote none of them
 was to record what clients send and get while real processes fail, and hold that against each promise.
 
 **What was added.** [The outsider](../testing/outsider/README.md) is now part of the project, and its client follows the documents' new advice on scouts, windows and the time of a price. It gained the kinds of request and fault behind the

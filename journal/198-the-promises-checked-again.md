@@ -1,7 +1,7 @@
 # 198: The promises, checked again
 
 **Problem.** [The first check](192-the-promises-checked-from-outside.md) left five schedules unrun and several failures unexplained, and nobody had reviewed its changes to [the outsider](../testing/outsider/README.md).
-More fixes followed. Somebody who wrote none of them was to hold what clients saw against [the promises](../docs/promises.md) again.
+More fixes followed. A model that wrote none of them was to hold what clients saw against [the promises](../docs/promises.md) again.
 
 **Outcome.** Nothing was repeated, reordered or altered, and nothing was lost except in run 56, which destroyed every copy of some responses. `peak` held. Five new bugs were found, four about time and one a false alarm.
 

@@ -1,7 +1,7 @@
 # 199: The promises, checked a third time
 
 **Problem.** [The second check](198-the-promises-checked-again.md) left ten schedules unrun. It had also eased `last-copy` after run 56 failed, and had not explained that run's `model` break.
-Somebody who wrote none of the fixes was to hold what clients saw against [the promises](../docs/promises.md) again.
+A model that wrote none of the fixes was to hold what clients saw against [the promises](../docs/promises.md) again.
 
 **Outcome.** All ten were run. Nothing was repeated, reordered or altered, and nothing was lost of which a copy was left. Two promises were broken.
 

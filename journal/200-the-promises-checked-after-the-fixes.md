@@ -1,7 +1,7 @@
 # 200: The promises, checked after the fixes
 
 **Problem.** Most runs of [the third check](199-the-promises-checked-a-third-time.md) came before the fixes of R20 to R27, D24 to D27, M12, M13 and O10, and none had them together.
-Those change how replicas load, how output is archived, the rules and drop copy. Somebody who wrote none of them was to hold the merged code against [the promises](../docs/promises.md).
+Those change how replicas load, how output is archived, the rules and drop copy. A model that wrote none of them was to hold the merged code against [the promises](../docs/promises.md).
 
 **Outcome.** Nothing was repeated, reordered or altered, nothing was lost of which a copy was left, and no `gone` was false. Three promises of time were broken.
 
@@ -47,7 +47,7 @@ The commit is the venue's. Up to run 133 it was the newest when the run began.
 | 133 | 07:03 | cf231b7 | `wild seed=404 disks=ext4 tls=1 acts=3 rate=3000 firms_count_on=1` | 92 to 99 | 72 | **Broken**: `late`, 15,323 times, in the backlog of an outage of 42 s in which every replica had restarted (P5, D23). Every other check held. The firms answered 73 ResendRequests |
 | 134 | 07:06 | cf231b7 | `overload` | 72 to 99 | 61 | **Broken**: `late`, 475 times, with waits of up to 2.3 s, and `query-late`, with 5.4 s. All were in the first act, `flooded`, at twice a capacity of 22,857 a second. The three acts with faults held |
 | 135 | 07:08 | cf231b7 | `all-front-ends-drained-at-once rate=5000 sessions=600` | 68 to 70 | 44 | Held. This is the act of `tools` that drains, after the last change to `drain` |
-| 136 | 07:15 | ed642ca | `wild seed=501 disks=ext4 tls=1 acts=3 rate=3000` | | 23 to 44 | Held. This run and the next two had 12 processors, and another tester |
+| 136 | 07:15 | ed642ca | `wild seed=501 disks=ext4 tls=1 acts=3 rate=3000` | | 23 to 44 | Held. This run and the next two had 12 processors |
 | 137 | | ed642ca | `overload` | 60 in the first act | 23 to 44 | **Broken**: `query-late`, four times, with up to 3.8 s, in `flooded`. No order waited over 1.5 s. Each risk replica collected its heap for 1.1 s, which does not explain the first wait |
 | 138 | | ed642ca | `last-copy` | | 23 to 44 | Held. Five responses were truly gone |
 

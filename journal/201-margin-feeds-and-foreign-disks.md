@@ -1,7 +1,7 @@
 # 201: The promises, checked with margin, three feeds and foreign disks
 
 **Problem.** [The last check](200-the-promises-checked-after-the-fixes.md#not-run) had no model of margin, one price feed, no firm that rejects reports and no disk of another history, so it said little about several of the worst bugs.
-Many schedules had not been run since [the second](198-the-promises-checked-again.md). Somebody who wrote none of the fixes was to close those gaps, and hold the code against [the promises](../docs/promises.md) before and after the next fixes.
+Many schedules had not been run since [the second](198-the-promises-checked-again.md). A model that wrote none of the fixes was to close those gaps, and hold the code against [the promises](../docs/promises.md) before and after the next fixes.
 
 **Outcome.** No client saw a wrong answer, and nothing was lost of which a copy was left. These promises were broken.
 

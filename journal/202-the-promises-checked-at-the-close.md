@@ -1,7 +1,7 @@
 # 202: The promises, checked at the close
 
 **Problem.** [The last check](201-margin-feeds-and-foreign-disks.md#not-run) left fifteen schedules out, and three kinds of lateness unexplained. Fixes went on landing after it.
-Somebody who wrote none of them was to run what had been left, look for promises that the outsider only seemed to check, and hold the last code against [the promises](../docs/promises.md).
+A model that wrote none of them was to run what had been left, look for promises that the outsider only seemed to check, and hold the last code against [the promises](../docs/promises.md).
 
 **Outcome.** No client saw a wrong answer in any run, and nothing that had been confirmed was lost. Promises of time were broken in 16 of the first 42 runs, and all of those bugs are open.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-D30, D31, D34 and R32 were each found by a tester of the previous fix. In all four a node took blocks of another cluster, or of a branch that had been given up. The hash chain shows which block follows which,
+D30, D31, D34 and R32 were each found by a test of the previous fix. In all four a node took blocks of another cluster, or of a branch that had been given up. The hash chain shows which block follows which,
 but at a fork both branches follow. So we had given trust to processes: a relay was "vouched for", a sequencer noted what it had fetched, and files were judged by their times. Each restart or silence opened another hole.
 
 ## Options

@@ -9,7 +9,7 @@ While no timer has run out, the test costs a plain order three branches.
 |---|---|
 | Follow-up work on each book, driven by `Proceed` | A timer and a protection belong to no book, and nobody waits for a void order. One sorted list for the venue is simpler |
 | A queued mass cancel for each timer, 1,000 to a tick | Each could cancel 10,000 orders, so a tick had no useful bound. All timers run out together after an outage |
-| A trip in the middle of an order's meetings | A fill-or-kill's walk would have had to simulate it. The model's author also saw that a dust quote could then shield a large one, which steered funding at no risk. A trip now waits for the order's last meeting |
+| A trip in the middle of an order's meetings | A fill-or-kill's walk would have had to simulate it. Writing the reference model also showed that a dust quote could then shield a large one, which steered funding at no risk. A trip now waits for the order's last meeting |
 | Protection for a session | A firm that spreads its books over sessions has one risk |
 | A time in force for expiry | Post-only orders and stops needed the field anyway |
 

@@ -13,7 +13,7 @@ Version 4 also gives some orders a trigger, a partner or an expiry, while a plai
 | The core ignores a `Proceed` within 2 ms of the last | Built first. It left the step that ends a triggering record unbounded: prices for 1,000 books in one burst would do a million work |
 | One clock in the state, which all steps advance by 400 ns for each unit of work | Chosen. It allows 250 meetings a millisecond, which cost the venue's allowance for sweeps 0.75 ms, so stops alone cannot get other traders cut short |
 
-FillOrKill stops were dropped, since a refused one walks 1,000 orders for nothing. The author of the model and the checker both found that in the text.
+FillOrKill stops were dropped, since a refused one walks 1,000 orders for nothing. Two separate readings of the rules found that.
 
 `LongestRecords` timed one thread that decides, checks every seal and publishes, among 100,000 accounts, on a busy Zen 5 machine with Java 25. These are processor times, of three runs after the first in one JVM.
 

@@ -18,7 +18,7 @@ The draft also clamped the price to the band, and so needed a stage that cancels
 | Refuse at entry, or in the count | Needs a visit to all of an account's orders, or state for each account |
 | Take the same quantity off both | Chosen. The price is what it would be without that pair |
 
-**Rounding.** Both orders were resting, so neither has the slack that an incoming order brings. The author of the model showed that dust could then take a spot balance below 0. Spot now rounds down, and a perpetual rounds the running total.
+**Rounding.** Both orders were resting, so neither has the slack that an incoming order brings. Writing the reference model showed that dust could then take a spot balance below 0. Spot now rounds down, and a perpetual rounds the running total.
 
 **What remains.** A large auction takes many records, and an order that was counted can leave meanwhile by expiry, a timer, a disconnection or a mass cancel for all books. To hold those back would break the promises that each of them makes, so we left it, and [say so](../docs/auctions.md#limits).
 [410](410-follow-up-work.md) has the times.

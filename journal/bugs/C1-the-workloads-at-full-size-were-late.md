@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Found by: the tester who ran the workloads at full size, at c2afe8e.
+Found by: running the workloads at full size, at c2afe8e.
 
 ## How it showed
 

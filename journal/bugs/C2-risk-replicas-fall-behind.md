@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Found by: the tester who ran the workloads at full size, at c2afe8e.
+Found by: running the workloads at full size, at c2afe8e.
 
 ## How it showed
 
@@ -64,16 +64,16 @@ Traders below maintenance may get more `Liquidated` notices with a quantity of 0
 
 ## Review
 
-A tester of the venue's money, on real processes, found two holes in the roll call.
+A test of the venue's money, on real processes, found two holes in the roll call.
 
 **A replica behind a slow link thought itself current.** Word of the head comes over the same link as the records. With 8 s of delay the replicas stayed ready and called no roll, and the fund lost $224,640.
 A risk replica now puts its monotonic time into its `NodeAlive`, and sees how long that takes to come back (`Echo`). Over 500 ms, its liquidator counts as behind, and over 2 s it is not ready. We did not compare venue time with the replica's clock, since either may be wrong.
-`RiskBehindTest.behindASlowLinkOneCallsTheRollAndIsNotReady` and `atLeastItIsNotReadyThen` failed before, and the tester's case now loses nothing.
+`RiskBehindTest.behindASlowLinkOneCallsTheRollAndIsNotReady` and `atLeastItIsNotReadyThen` failed before, and the reported case now loses nothing.
 The cost is that one slow announcement, as in an election, slows the replica's looks for up to a second, and may start a roll call.
 
 **A roll call passed over the names after a busy account.** Cancelled orders count as the core's work for a message, so 60 accounts with 1,000 orders each were liquidated one to a message, and the fund lost $133,099.
 The replica now ends a message where the orders that it has seen would use up half of that work. For the work that it cannot foresee, it spreads a round over about 128 messages even on a small venue. No rule changed.
-`KeepingUpTest.andForAccountsWithAThousandOrders` and `evenIfTheyHaveNotSeenThoseOrders` failed before, and the tester's case now loses nothing.
+`KeepingUpTest.andForAccountsWithAThousandOrders` and `evenIfTheyHaveNotSeenThoseOrders` failed before, and the reported case now loses nothing.
 The cost is more records from a replica that is behind: about 256 a second for a few hundred accounts, and up to 16,000 where many have both positions and orders.
 
 **It still did, on a larger venue.** With 600 such accounts among 2,600, and their orders not yet seen, names were passed over. Remembering them was not enough: at 256 messages a second and one account to a message, they took longer than their margins lasted.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the sequencers, by reading.
+Found by: a model's review of the sequencers, by reading.
 
 ## How it showed
 

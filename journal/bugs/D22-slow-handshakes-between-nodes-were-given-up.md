@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the tester who runs the outsider.
+Found by: the outsider.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: open.
 
-Found by: a developer who reran the reproductions of P2 and P6.
+Found by: running again the reproductions of P2 and P6.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fix for D20.
+Found by: a model's review of the fix for D20.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ If the leaver was dismissed before it was sent its removal, it takes the command
 
 ## Cost
 
-None. A sequencer that was down when it was removed never heard of that. If every other disk is then lost, no record of the removal is left, so it takes the command and is a member again, as a tester saw.
+None. A sequencer that was down when it was removed never heard of that. If every other disk is then lost, no record of the removal is left, so it takes the command and is a member again, as a test saw.

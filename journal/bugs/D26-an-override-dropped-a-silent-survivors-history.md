@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ If a sequencer dies with entries that nobody else has, just after a rebooted one
 
 ## Review
 
-A tester of the operator's tools, on real processes, found that the runbook could leave the venue down. If the survivor was replaced by an empty one after the others had been overridden,
+A test of the operator's tools, on real processes, found that the runbook could leave the venue down. If the survivor was replaced by an empty one after the others had been overridden,
 they said for ever that they waited for a leader to bring a log that nobody had. Nothing was lost.
 
 Once no member reports that log, they now give the survey's own reason, which asks for `put-back` or another `override`. They still give nothing up by themselves.

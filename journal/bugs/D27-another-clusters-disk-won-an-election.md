@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
@@ -31,13 +31,13 @@ Eight bytes in each greeting and its answer, and one small file. After a reboot 
 
 ## Review
 
-A tester of the operator's tools, on real processes, found that the fix had caused a new bug. The disk of a cluster of one sequencer is a majority by its own list of members, and the others could no longer depose it.
+A test of the operator's tools, on real processes, found that the fix had caused a new bug. The disk of a cluster of one sequencer is a majority by its own list of members, and the others could no longer depose it.
 Submitters followed its higher term and dropped what it called committed, so trading stopped while every node was ready.
 
 Now a sequencer takes no input, and is not ready, while most of the cluster file's sequencers have another history (`Strangers`).
 `ForeignDiskTest.oneThatLedAloneTakesNoInput` failed first. The cost is that a sound cluster of one stops if two newcomers are started on foreign disks, until they have been emptied.
 
-The same tester found that the runbook took the odd one out for the foreign one, which is wrong if two disks come from one backup. It now has the operator compare each disk with a relay's, and forbids `put-back` and `override` until then.
+The same test found that the runbook took the odd one out for the foreign one, which is wrong if two disks come from one backup. It now has the operator compare each disk with a relay's, and forbids `put-back` and `override` until then.
 
 That left a foreign sequencer that led alone while the others were down: it took input, which then had no outcome. Telling submitters the origin would not mend that, since after a power cut they have forgotten it.
 The fault is that a disk's own list of voters decides whom it must hear. So a sequencer with fewer than three voters takes no input, and gives relays no list, until every other sequencer of the cluster file has answered it without another history.

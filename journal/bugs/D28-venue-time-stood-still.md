@@ -18,7 +18,7 @@ and with it liquidation. No session's allowance comes back, no order's deadline 
 ## Fix
 
 A first attempt let venue time run 1% slow until the clocks had caught up, which is as much as front ends do not take for a lag. That ended the standstill, but left venue time ahead of the clocks for up to 17 minutes, and nothing on disk says by how much.
-When all sequencers were killed in that time, their outage was left out of venue time, and a tester had an order accepted after 7.7 s although its deadline was 1.5 s. Two steps that added up to over 10 s also left it ahead for good. So we undid it.
+When all sequencers were killed in that time, their outage was left out of venue time, and a test had an order accepted after 7.7 s although its deadline was 1.5 s. Two steps that added up to over 10 s also left it ahead for good. So we undid it.
 
 Every other way of letting time go on has the same flaw, since time that goes on is ahead of clocks that have stepped back. After all sequencers have been killed, they have only the last stamp and their clocks.
 Those are the same after an outage of 1 s with no lead as after one of 10 s with a lead of 9 s.

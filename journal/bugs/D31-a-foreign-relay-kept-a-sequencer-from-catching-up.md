@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the fix for R29, on real processes.
+Found by: a model's test of the fix for R29, on real processes.
 
 ## How it showed
 

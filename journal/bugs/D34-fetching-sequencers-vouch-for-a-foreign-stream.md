@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the fixes for D31 and R32, on real processes.
+Found by: a model's test of the fixes for D31 and R32, on real processes.
 
 ## How it showed
 

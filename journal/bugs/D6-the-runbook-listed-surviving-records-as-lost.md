@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+Found by: a model's review of sequencers, the stream and disks, at c2afe8e.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+Found by: a model's review of market data, queries and drop copy, at c2afe8e.
 
 ## How it showed
 

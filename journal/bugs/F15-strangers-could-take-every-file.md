@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fix for F11.
+Found by: a model's review of the fix for F11.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the nodes' keys, by reading.
+Found by: a model's review of the nodes' keys, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the client library, on real processes.
+Found by: a model's test of the client library, on real processes.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the client library, on real processes.
+Found by: a model's test of the client library, on real processes.
 
 ## How it showed
 
@@ -32,7 +32,7 @@ A replica that has not reached the sequencers since its start cannot tell its la
 
 ## Review
 
-A tester of the second fix, on real processes, found two faults.
+A test of the second fix, on real processes, found two faults.
 
 **A new session was still refused for good, if its replicas lagged by under a second.** A front end for readers now refuses a login only once it has the output up to the time when it came, and checks it again if the session may have changed.
 A desk, whose second check comes after half a second, no longer takes a replica that lags by as much for current.

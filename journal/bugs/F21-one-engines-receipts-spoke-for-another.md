@@ -16,19 +16,19 @@ The archive kept one run of delivered numbers for each session, and took the new
 ## Earlier fixes
 
 Each run names its engine, by a checksum of the SenderCompID, and a report is dropped early only if every engine of the session has it (`Engines`). A front end also reports an engine that has given no receipt, or has already left.
-A snapshotter keeps the engines on its disk, so that a restart does not forget one that is away. `DropCopyClient` can be given a SenderCompID. A tester found that programs which gave none all had the same, and still lost reports, so each now makes up its own when it starts.
+A snapshotter keeps the engines on its disk, so that a restart does not forget one that is away. `DropCopyClient` can be given a SenderCompID. A later test found that programs which gave none all had the same, and still lost reports, so each now makes up its own when it starts.
 
-An engine is reported as its Logon is answered, since a tester lost one whose front end died before the first round.
+An engine is reported as its Logon is answered, since a test lost one whose front end died before the first round.
 
-A tester of the fix found, on real processes, that a replaced snapshotter copied its peer's chunks but not its engines, so replacing both disks in turn forgot a standby that was away.
+A test of the fix found, on real processes, that a replaced snapshotter copied its peer's chunks but not its engines, so replacing both disks in turn forgot a standby that was away.
 A snapshotter now asks its peer for its engines whenever it looks for gaps (`ArchiveRefill`), and takes those that it does not know, unless it has forgotten them for their silence.
 
-An engine that came and went while both snapshotters were away stayed unknown, and a tester found that losing both disks at once forgot those that had left. A replica now tells a snapshotter that returns of the last day's visits (`RecentVisits`).
-The runbook for records that are lost for good left `output-engines/` behind, as a tester of the operator's tools found. It now keeps it (`LostRecordsRunbookTest.itKeepsEachDirectoryThatTheArchiveCannotMakeAgain`, which failed before).
+An engine that came and went while both snapshotters were away stayed unknown, and a later test found that losing both disks at once forgot those that had left. A replica now tells a snapshotter that returns of the last day's visits (`RecentVisits`).
+The runbook for records that are lost for good left `output-engines/` behind, as a test of the operator's tools found. It now keeps it (`LostRecordsRunbookTest.itKeepsEachDirectoryThatTheArchiveCannotMakeAgain`, which failed before).
 
 Engines with the same SenderCompID are told apart by what one engine seldom does: two of its connections are open at once, or it asks for a number that it has given a receipt for. Front ends report each connection's
 span of numbers and what it lacked. On either sign the archive counts one more engine, which never has anything, and which is forgotten like any other. Refusing the second connection would lock out an engine whose old one is dead but not yet closed.
-At first a span ended at the connection's last message, and a tester lost the reports of an engine that was between two heartbeats.
+At first a span ended at the connection's last message, and a test lost the reports of an engine that was between two heartbeats.
 
 Without either sign no fix is possible, short of never dropping a report early. If one engine leaves at number 4 and its namesake later logs on and asks for 5, the venue gets the very bytes that one engine sends when it reconnects.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the clients, on real processes.
+Found by: a model's test of the clients, on real processes.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A repeat holds only the number of its report. Both engines had given a receipt f
 ## Earlier fixes
 
 Ahead of each receipt, a front end names the oldest report and the newest repeat among the repeats that the connection has come to. From that report on, nothing counts as delivered until every engine has passed that repeat (`Engines.allHave`).
-A tester of the fix lost a report that was rejected after its receipt, by an engine that then left. So a front end also says that at once, at each rejection and repeat.
+A test of the fix lost a report that was rejected after its receipt, by an engine that then left. So a front end also says that at once, at each rejection and repeat.
 
 ## Their tests
 

@@ -2,7 +2,7 @@
 
 Status: fixed, with a stated limit.
 
-Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
 ## How it showed
 All by reading, in journals 116, 144 and 191. Going back to an older binary, the fifth part of K38, has a file of its own.
@@ -26,8 +26,8 @@ That left a node that reaches no other from the action until it loses its disk. 
 A neighbour's copy counts only in a cluster that has no other machine. The actions that bring a quorum back need other nodes to answer in any case, except `readdress`, so copies also go to the addresses in the cluster file as it is on the disk.
 The note of a refused action is still sequenced later, like that of any other that was asked for and failed.
 
-A tester of that fix found that a script which kept trying a refused command filled the 1,024 places at every keeper, after which `override` and `put-back` were refused too.
-For a while a full keeper dropped the earlier of two copies with the same operator and words. A tester of that fix, on real processes, found that it dropped the records of actions that had been performed,
+A test of that fix found that a script which kept trying a refused command filled the 1,024 places at every keeper, after which `override` and `put-back` were refused too.
+For a while a full keeper dropped the earlier of two copies with the same operator and words. A test of that fix, on real processes, found that it dropped the records of actions that had been performed,
 which were lost with their node's disk: a keeper cannot tell those from refused ones. Lost data is worse than a refusal, so that was undone. `aFullKeeperDropsNoCopyAndTakesMoreOnceTheyAreMovedAside` failed before.
 
 A keeper now has 1,024 more places, which are closed to a note if it has 16 with the same operator and words. So a script that repeats one command locks out only itself, and nothing is dropped.

@@ -2,13 +2,13 @@
 
 Status: open.
 
-Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
 ## What has been run since
 
 Power cuts of the file system, changes of members and rolls in both directions, below the peak: see [journal 192](../192-the-promises-checked-from-outside.md).
 
-At e0f8ffac a tester followed the runbooks for a full disk, undelivered output, overload, capacity, a negative fund, adding a front end, an upgrade and the way back, and a lost quorum. Only the first did not do what it says (R28, R30).
+At e0f8ffac a model followed the runbooks for a full disk, undelivered output, overload, capacity, a negative fund, adding a front end, an upgrade and the way back, and a lost quorum. Only the first did not do what it says (R28, R30).
 
 At 2ed4b923 and 086b4ff5 two more followed the others, once each. One step lost a standby's reports (F21) and has been mended. They did not provoke every row of the tables for relays and front ends, nor restore a backup that was older than the stream.
 

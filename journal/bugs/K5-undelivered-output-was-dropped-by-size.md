@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
 ## How it showed
 The archive was bounded by size alone. At peak its default 4 GB lasted under four minutes, so a trader that was away for longer never heard of its fills.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
 ## How it showed
 On Java 25.0.3 with `-XX:+UseCompactObjectHeaders`, about one run in thirty had thousands of sessions whose password was refused ([035](../035-compact-headers.md)). No node turned the option off, and a later JDK has it on by default.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+Found by: a model's review of the rules and the liquidator, at c2afe8e.
 
 ## How it showed
 

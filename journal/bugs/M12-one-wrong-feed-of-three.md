@@ -2,7 +2,7 @@
 
 Status: fixed, with a stated limit.
 
-Found by: a tester of the rules and a review of the fix for K12, each on real processes.
+Found by: a model's test of the rules and a review of the fix for K12, each on real processes.
 
 ## How it showed
 
@@ -26,17 +26,17 @@ We wrote down [what is wanted](../../docs/solvency.md#what-three-feeds-guarantee
 - **A word has its vote for 6 s from its arrival,** or 3 s if the book has had only two feeds. The latest word keeps it until the index has caught up, so feeds may be as slow as they like.
 - **One feed of three is never believed alone.** Only an operator can say that the others are gone, by disabling their sessions.
 
-Our first version still believed a feed that had spoken alone for 6 s, counted afresh after any sign of an outage. A tester twice had a wrong feed empty the fund all the same, with stock clients. While two witnesses were paused, the sequence
+Our first version still believed a feed that had spoken alone for 6 s, counted afresh after any sign of an outage. A test twice had a wrong feed empty the fund all the same, with stock clients. While two witnesses were paused, the sequence
 went on but the front end stopped reading the busier, sound feeds. And after 50 s without a quorum, their backlogs took longer to clear than the wrong feed's. Each further sign would have had another hole:
 the core is a function of the sequence, and a wrong feed beside two that cannot be heard writes the same records as a sound one that has outlived them. A rule must believe both or neither, and we chose neither.
 
-A second tester robbed the fund at a new listing, where the wrong feed was the first to speak and so the only one. A feed that is one of three on any book is now alone on none: `BrokenFeedTest.norSetTheMarkOfANewListing`.
-The same tester disabled two sound feeds because they had dropped one book, which handed all the others to the wrong one. The runbook now has another step for that.
+A second test robbed the fund at a new listing, where the wrong feed was the first to speak and so the only one. A feed that is one of three on any book is now alone on none: `BrokenFeedTest.norSetTheMarkOfANewListing`.
+The same test disabled two sound feeds because they had dropped one book, which handed all the others to the wrong one. The runbook now has another step for that.
 
-A third tester robbed it at a listing again. A book keeps three words, so beside a fourth feed the wrong one had only to keep quiet until its own was pushed out. The venue now asks only whether some book keeps the words of two others:
+A third test robbed it at a listing again. A book keeps three words, so beside a fourth feed the wrong one had only to keep quiet until its own was pushed out. The venue now asks only whether some book keeps the words of two others:
 `BrokenFeedTest.norByKeepingQuietBesideAFourth` and `norByNeverHavingSpokenBesideTwoThatHave`, which failed before.
 
-A fourth tester had a spare push out a sound feed's word instead. Once the operator disabled the spare, the book seemed to have two feeds, and the wrong one was soon alone. A book that has had three words now keeps three while there are
+A fourth test had a spare push out a sound feed's word instead. Once the operator disabled the spare, the book seemed to have two feeds, and the wrong one was soon alone. A book that has had three words now keeps three while there are
 enabled feeds to fill the place, the last perhaps with a word that is nobody's opinion: `BrokenFeedTest.norOnceSparesHaveComeAndGone`, which failed before. `ManyFeedsTest` compares the core with the model on six feeds.
 
 The last of two feeds is still believed after 3 s, since two [cannot protect the fund](K12-a-wild-price-was-believed.md) anyway. That count starts again if the sequence has stood still, or the feed has paused for longer than is its habit.

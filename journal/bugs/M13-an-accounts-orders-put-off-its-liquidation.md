@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the rules, on real processes.
+Found by: a model's test of the rules, on real processes.
 
 ## How it showed
 
@@ -30,4 +30,4 @@ On real processes the first case then left the fund $22,862 better off, as with 
 ## Cost
 
 The rules change in both versions. An account with over 10,000 orders can have a position closed that it could have kept once they were cancelled, if their holds are what took it below half of maintenance.
-A tester saw an account with 30,002 orders, healthy but for their holds, have 82% of its long closed and pay $17,829 in penalties. With 3,002 orders it paid nothing.
+A test saw an account with 30,002 orders, healthy but for their holds, have 82% of its long closed and pay $17,829 in penalties. With 3,002 orders it paid nothing.

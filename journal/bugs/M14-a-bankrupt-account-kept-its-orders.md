@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the rules, on real processes.
+Found by: a model's test of the rules, on real processes.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fix for O7.
+Found by: a model's review of the fix for O7.
 
 ## How it showed
 

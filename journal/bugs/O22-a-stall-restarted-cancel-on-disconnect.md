@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the clients, on real processes.
+Found by: a model's test of the clients, on real processes.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ After a gap in venue time, everybody's silence was counted from the gap, since l
 An outage of any length no longer excuses a front end that had already been silent for a quarter of the timeout, while the venue ran and another was heard. For the rest, a short outage adds only what
 it takes to leave them half the timeout after its end. A long one still begins their count afresh.
 
-A tester of that fix found that a stream which reached the replicas late passed for an outage too, since the gap was measured between two looks at the core. The core now notes the gaps between its records, outside its state (`RecentStarts`).
+A test of that fix found that a stream which reached the replicas late passed for an outage too, since the gap was measured between two looks at the core. The core now notes the gaps between its records, outside its state (`RecentStarts`).
 
 A review found that a stream which was late until an outage was over still began the count afresh, since who was silent before the outage was judged by the last look. The core now notes that with each gap
 (`FrontEndFaultTest.norOneThatIsLateUntilAnOutageIsOver`, which failed before).

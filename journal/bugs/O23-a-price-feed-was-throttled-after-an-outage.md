@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the clients, on real processes.
+Found by: a model's test of the clients, on real processes.
 
 ## How it showed
 

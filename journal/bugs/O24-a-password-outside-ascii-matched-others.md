@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the clients, on real processes.
+Found by: a model's test of the clients, on real processes.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The hash and the Login Request both turn each such letter into `?`, and nothing 
 
 `Credential` and `SessionConfig` refuse a password that is not printable ASCII, or has a space at either end. Such a password matches no credential. One that was made before still stands for its question marks, so change that password.
 
-A tester found that over FIX a byte above 127 still matched a question mark, which it became on its way to the replica. It now stays unprintable (`LoginClaim`).
+A later test found that over FIX a byte above 127 still matched a question mark, which it became on its way to the replica. It now stays unprintable (`LoginClaim`).
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the clients, by reading.
+Found by: a model's test of the clients, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of order entry, at c2afe8e.
+Found by: a model's review of order entry, at c2afe8e.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fixes for P1 and P12.
+Found by: a model's review of the fixes for P1 and P12.
 
 ## How it showed
 

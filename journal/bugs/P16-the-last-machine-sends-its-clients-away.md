@@ -2,7 +2,7 @@
 
 Status: open.
 
-Found by: a reviewer of the fix for O2.
+Found by: a model's review of the fix for O2.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fix for P3, by reading.
+Found by: a model's review of the fix for P3, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the tester who runs the outsider, in [run 157](../201-margin-feeds-and-foreign-disks.md#every-run) of `outages`.
+Found by: the outsider, in [run 157](../201-margin-feeds-and-foreign-disks.md#every-run) of `outages`.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the tester who wrote the outsider, at c2afe8e.
+Found by: the outsider, at c2afe8e.
 
 ## How it showed
 

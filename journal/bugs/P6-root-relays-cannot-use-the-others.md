@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the tester who wrote the outsider, at c2afe8e.
+Found by: the outsider, at c2afe8e.
 
 ## How it showed
 The example cluster's four roots were on two machines. With those parted from the sequencers for 8 s, outcomes waited 8.4 s, although the third machine's relays had the stream.

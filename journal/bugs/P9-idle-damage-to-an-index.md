@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a developer who put back a dropped check (L16).
+Found by: putting back a dropped check (L16).
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of replicas and delivery, at c2afe8e.
+Found by: a model's review of replicas and delivery, at c2afe8e.
 
 ## How it showed
 One replica of a role was down. The other's machine was reset without closing its connections. Ten minutes after its return the front end had not dialled it.

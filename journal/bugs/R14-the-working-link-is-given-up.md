@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of replicas and delivery, at c2afe8e.
+Found by: a model's review of replicas and delivery, at c2afe8e.
 
 ## How it showed
 The leader and one replica froze together. If the election took about 310 ms, the front end had a gap and dropped its clients.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of replicas and delivery, at c2afe8e.
+Found by: a model's review of replicas and delivery, at c2afe8e.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fix for K20.
+Found by: a model's review of the fix for K20.
 
 ## How it showed
 

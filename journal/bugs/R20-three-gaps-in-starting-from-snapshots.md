@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fix for R1, by reading.
+Found by: a model's review of the fix for R1, by reading.
 
 ## How it showed
 

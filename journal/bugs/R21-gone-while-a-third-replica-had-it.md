@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the tester who runs the outsider, on real processes.
+Found by: the outsider, on real processes.
 
 ## How it showed
 
@@ -28,4 +28,4 @@ A firewall that resets connections can still make a subscriber take a new snapsh
 
 ## Review
 
-The first fix took every replica that declined connections for dead. The same tester then got a false `gone` with a firewall that resets them (`last-memory-resets-a-front-end`).
+The first fix took every replica that declined connections for dead. The same test then got a false `gone` with a firewall that resets them (`last-memory-resets-a-front-end`).

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ Output that the stream has left behind is judged by time. That assumes that venu
 
 ## Review
 
-A tester of the replicas found three holes in the first fix, all on real processes.
+A test of the replicas found three holes in the first fix, all on real processes.
 
 **A snapshot of another history vouched for that history's output.** With one of a machine's two relays dead, the stream seemed to reach back further than it did. A snapshot that was too old to be judged was loaded, and the old output was judged by it. A trader read the other history's responses.
 Old output is now judged only by a snapshot that the stream vouches for, or by a core that the witnesses agree with. Until then the archive takes in no chunk, since one of this history would vouch for the rest at the next start.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the cluster and the core, on real processes.
+Found by: a model's test of the cluster and the core, on real processes.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ This also mends the archive of a cluster with one snapshotter. An archive now re
 
 ## Test
 
-`ArchiveGapTest`, whose four cases for this were seen to fail first in both layouts, and `ArchiveFaultTest.norWhileAReplayCanStillMakeIt`. The tester's two cases now give the seller its fill.
+`ArchiveGapTest`, whose four cases for this were seen to fail first in both layouts, and `ArchiveFaultTest.norWhileAReplayCanStillMakeIt`. The two reported cases now give the seller its fill.
 
 ## Cost
 

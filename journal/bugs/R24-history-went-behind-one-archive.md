@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the cluster and the core, on real processes.
+Found by: a model's test of the cluster and the core, on real processes.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
@@ -29,15 +29,15 @@ What is thinned while the core is behind is written once more when it has caught
 
 ## Review
 
-A tester of the fix, on real processes, found that **making room could lose a newer fill.** The replay's output is not certified until its end, so only what was held could make way for it, and all of that was newer.
+A test of the fix, on real processes, found that **making room could lose a newer fill.** The replay's output is not certified until its end, so only what was held could make way for it, and all of that was newer.
 The oldest now goes first even if a replay is only just making it, and on a full disk a gap's output is thinned at once (`UndeliveredOutputTest.aReplayOfOlderOutputPushesOutNothingNewer`, which failed before).
 
 Reading the archive found two more ways to be left with one copy. `archived_after` said that a wiped snapshotter had no gap until it had its first chunk, and the runbook goes by that before the other disk is replaced.
 And a chunk's name was not forced to the disk before history could go for it. `UndeliveredOutputTest.aWipedArchiveDoesNotSayThatItHasNoGap` and `aChunksNameIsOnTheDiskBeforeHistoryMayGoForIt` failed before. The cost is one more fsync for each chunk.
 
-The same tester saw **a replay fill the disk and stop its node,** since room was looked at once a second. Nor was it looked at while nothing undelivered was held, so a replay could write a whole archive's worth into any room.
+The same test saw **a replay fill the disk and stop its node,** since room was looked at once a second. Nor was it looked at while nothing undelivered was held, so a replay could write a whole archive's worth into any room.
 The writer now looks after each chunk, and waits below a quarter of the reserve (`DiskRoom`). `UndeliveredOutputTest.aFastReplayDoesNotFillTheDisk` and `norDoesAnyReplayOfAGapThoughItRunsToItsEnd` failed before.
-A tester found that with a reserve under 64 MB it then waited for room that upkeep never made. A chunk is now at most a quarter of the reserve (`butItDoesNotWaitWhileASmallReserveIsFree`, which failed before).
+A later test found that with a reserve under 64 MB it then waited for room that upkeep never made. A chunk is now at most a quarter of the reserve (`butItDoesNotWaitWhileASmallReserveIsFree`, which failed before).
 
 **Output that was thinned during a replay expired early,** since it was dated by the core's time, which then lay in the past. An engine that was heard of meanwhile was forgotten early for the same reason.
 Neither is now dated until the core has caught up. `UndeliveredOutputTest.whatIsThinnedDuringAReplayHasItsWholeDay` and `anEngineThatIsHeardOfDuringAReplayHasItsWholeDayToo` failed before.

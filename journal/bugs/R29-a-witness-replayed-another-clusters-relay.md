@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the tester who runs the outsider, with a whole machine on an earlier cluster's disks.
+Found by: the outsider, with a whole machine on an earlier cluster's disks.
 
 ## How it showed
 
@@ -27,12 +27,12 @@ After an outage in which all relays have restarted, a replica without files begi
 
 ## Review
 
-A tester of the fix, on real processes, gave one relay the disk of an earlier cluster that had got further. Such a relay cannot halt until the sequencers come as far. Its neighbour passed on its head, so no replica was ready.
+A test of the fix, on real processes, gave one relay the disk of an earlier cluster that had got further. Such a relay cannot halt until the sequencers come as far. Its neighbour passed on its head, so no replica was ready.
 And when the sequence stood still for 2 s, the neighbour threw its own stream away and skipped to the foreign one.
 A relay now takes the head only from sequencers and vouched relays, never skips beyond that head, and after a skip takes its first block only from them.
 `RelayFaultTest.aSoundRelayNeitherSkipsToAForeignOneThatIsAheadNorPassesOnItsHead` failed before.
 
-The same tester had `replay` print that relay's records as the venue's. The tools of history now take records, the head and the oldest number only from relays that are vouched for.
+The same test had `replay` print that relay's records as the venue's. The tools of history now take records, the head and the oldest number only from relays that are vouched for.
 `RelayFaultTest.norDoesAReaderOfHistoryTakeItsRecords` failed before. If every relay has restarted and there is no quorum, they refuse, and point to `replay --files`, which is what the runbook for a lost quorum uses.
 `put-back` and the repair of a stream still read any keeper, and check the digests. [D30](D30-put-back-took-a-foreign-relays-history.md), [D31](D31-a-foreign-relay-kept-a-sequencer-from-catching-up.md) and [R32](R32-a-sound-relay-followed-a-forked-one.md) are the holes that were left.
 

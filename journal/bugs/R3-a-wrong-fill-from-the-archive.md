@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of replicas and delivery, at c2afe8e.
+Found by: a model's review of replicas and delivery, at c2afe8e.
 
 ## How it showed
 A fill of 700 came back as 4,796 when the trader resumed, and nothing raised an alarm.
@@ -31,7 +31,7 @@ FIX has one, and with keys every protocol has TLS's. SoupBinTCP has no field for
 Our own library is now protected without TLS too, in both directions: it and the front end follow their packets with a [sum](../../docs/protocol.md#sums) in a debug packet, and hand on nothing before its sum has come (`PacketSums`).
 Damage closes the connection, and the client resumes. Any client may do the same.
 
-A tester of that fix found that a snapshot part or a query's answer had one sum for all of it, so that on a link of 64 kB a second the library took the front end for silent, and never got its answer. Each kilobyte now has a sum.
+A test of that fix found that a snapshot part or a query's answer had one sum for all of it, so that on a link of 64 kB a second the library took the front end for silent, and never got its answer. Each kilobyte now has a sum.
 And a bit that flipped in the first sum, which announces the others, ended the session with `protocol_error`. What is within four bits of an announcement now closes the connection as damage.
 Worse damage there is not recognised, and leaves the first span unchecked. Insisting on an announcement would shut out stock clients and the earlier front ends.
 
@@ -42,7 +42,7 @@ The review found no way past `BatchSeal`. Damage that it finds is logged, but ra
 `ArchiveFaultTest` (three cases), `ReplicaPairTest.aFrameThatIsDamagedWhileItWaitsIsNotPassedOn` and `MarketDataTest.messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain`. All failed before. The reproduction says "gone".
 `MarketDataTest` has three more tests, for a conflated book, a snapshot and a copy. All six of their cases gave a subscriber a wrong book before.
 `NettyNetworkTest` damages a packet before it is flushed, and one that waits behind a full socket. Both reached the client before, on both transports, and so did `TlsLinkTest`'s.
-`PacketSumsTest` flips each bit of three packets and their sums, in each direction. It failed before. Its first form left out the announcement, and the case for packets that are sent together failed before the tester's find was mended.
+`PacketSumsTest` flips each bit of three packets and their sums, in each direction. It failed before. Its first form left out the announcement, and the case for packets that are sent together failed before that was mended.
 
 ## Cost
 A snapshotter's core sums each message, and its background does once more. A feeds or clearing front end makes a CRC of each message when it keeps it, and once in each cycle that sends it. None of this was timed. The archive's wire has changed.

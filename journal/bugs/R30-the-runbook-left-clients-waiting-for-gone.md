@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ It now does, and says that `drain` refuses the only risk replica. No code has ch
 
 ## Test
 
-None, since only the runbook was wrong. With those restarts the tester's case gets `gone` at once.
+None, since only the runbook was wrong. With those restarts the reported case gets `gone` at once.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of replicas and delivery, at c2afe8e.
+Found by: a model's review of replicas and delivery, at c2afe8e.
 
 ## How it showed
 With both snapshotters stopped for a minute, a trader got `gone` and a clearing firm "no longer retained". Both are final. After a restart the same requests were served.

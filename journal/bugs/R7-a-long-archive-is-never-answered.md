@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of replicas and delivery, at c2afe8e.
+Found by: a model's review of replicas and delivery, at c2afe8e.
 
 ## How it showed
 With 150,000 chunks that lacked its stream, a trader could not log in, and neither snapshotter delivered one answer.

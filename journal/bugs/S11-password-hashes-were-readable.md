@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of security and the operator's tools, at c2afe8e.
+Found by: a model's review of security and the operator's tools, at c2afe8e.
 
 ## How it showed
 

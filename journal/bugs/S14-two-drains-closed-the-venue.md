@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: the reviewer of security and the operator's tools, at c2afe8e.
+Found by: a model's review of security and the operator's tools, at c2afe8e.
 
 ## How it showed
 
@@ -38,13 +38,13 @@ Only `drain --undo` ends it, or `await-ready` once the process is younger than t
 
 A script that drains and restarts a node must now call `await-ready`, as `deploy/roll` does, with an operator's key. That is taken as the word that the node's stop is over, whoever gives it.
 
-A tester of the operator's tools then found, on real processes, that two rolls could both drain one node. The first one's `await-ready` ended both claims, and it went on to the next witness with the second one's restart still to come.
+A test of the operator's tools then found, on real processes, that two rolls could both drain one node. The first one's `await-ready` ended both claims, and it went on to the next witness with the second one's restart still to come.
 So a node now has one claimant at a time: a `drain` looks for another's claim before and after it leaves its own. The claim is always left with the other nodes too, since a node that is down for its restart cannot show it.
 `aNodeIsDrainedForOneCommandAtATime` and `evenWhileItIsDownForTheFirstOnesRestart` failed first.
 
 Every `drain` is now an action at every node. The claim of an interrupted roll must be ended before that node is drained again.
 
-A tester of that fix found two more things, on real processes. Neither harmed trading. A node that was silent during `await-ready` kept its copy, and the next `drain` was refused. And a `drain` failed if any other node stopped just as it was told.
+A test of that fix found two more things, on real processes. Neither harmed trading. A node that was silent during `await-ready` kept its copy, and the next `drain` was refused. And a `drain` failed if any other node stopped just as it was told.
 
 Each claim now has a name that is never used again, and a node remembers the last 64 that it was told to withdraw. A claim that any node remembers so is over (`EndedClaims`), and the next command that ends a claim clears away its copies.
 Only if all who remember have restarted before that, or are silent, does a copy count again, and the refusal then says what to do. A withdrawal names its claim, so one that arrives late ends no other.
@@ -53,7 +53,7 @@ The others are told all at once, and one that fails, or takes 10 s, counts as si
 
 `aClaimEndsAlthoughAnotherNodeWasSilentJustThen`, `aDrainGoesOnWithoutANodeThatStopsJustAsItIsTold` and `theDrainOfANodeThatIsDownCanBeUndoneAndStaysSo` failed first. The cost is up to 4 kB more in each node's status.
 
-A tester of that fix found that `drain --undo` called a front end back in service although it had refused the withdrawal, and stayed closed. The command now fails then: `aFrontEndThatStaysClosedIsNotSaidToBeBackInService` failed first.
+A test of that fix found that `drain --undo` called a front end back in service although it had refused the withdrawal, and stayed closed. The command now fails then: `aFrontEndThatStaysClosedIsNotSaidToBeBackInService` failed first.
 
 ## The last part
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a reviewer of the fix for S5, by reading.
+Found by: a model's review of the fix for S5, by reading.
 
 ## How it showed
 

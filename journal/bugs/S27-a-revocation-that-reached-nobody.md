@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a developer who followed the runbooks.
+Found by: a model that followed the runbooks.
 
 ## How it showed
 

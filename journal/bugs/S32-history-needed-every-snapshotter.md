@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
@@ -26,5 +26,5 @@ None.
 
 ## Review
 
-A tester of this fix found that one damaged snapshot, or no live replica, still made `hashes` exit with 1, and that it waited two minutes for a paused replica. A snapshot that cannot be loaded is now passed over for the next,
+A test of this fix found that one damaged snapshot, or no live replica, still made `hashes` exit with 1, and that it waited two minutes for a paused replica. A snapshot that cannot be loaded is now passed over for the next,
 and a replica that gave no status is not asked. `orWhileItsSnapshotsAreDamaged` and `hashesDoesNotWaitForAPausedReplica` were seen to fail first.

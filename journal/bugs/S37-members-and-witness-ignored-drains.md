@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes for `members`, and by reading for `witness`.
+Found by: a model's test of the operator's tools, on real processes for `members`, and by reading for `witness`.
 
 ## How it showed
 

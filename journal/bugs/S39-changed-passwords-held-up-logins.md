@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ Two new messages. `change-password` makes one more login and a query, and waits 
 
 ## Review
 
-A tester found that the command now crashed in a cluster with no front end for queries. That counts as no answer: `MaintenanceTest.aPasswordCanBeChangedAlthoughTheClusterHasNoFrontEndForQueries` failed first.
+A later test found that the command now crashed in a cluster with no front end for queries. That counts as no answer: `MaintenanceTest.aPasswordCanBeChangedAlthoughTheClusterHasNoFrontEndForQueries` failed first.
 
 ## The last part
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a tester of the operator's tools, on real processes.
+Found by: a model's test of the operator's tools, on real processes.
 
 ## How it showed
 
