@@ -14,7 +14,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Reads one range of a book, on the core's thread. */
 final class BookReader {
     private static final int ORDERS_PER_RANGE = 2_048;
-    private static final int FEW_LEVELS = 1_024;
+    private static final int RANGE_MICROS = 150;
+
+    /** A fall leaves thousands behind it. Going through their orders instead would take a round trip for each range (journal/654). */
+    private static final int FEW_LEVELS = 8_192;
+
+    private static final int LEVELS_PER_MICRO = 50;
 
     private final LongArrayList entries = new LongArrayList();
     private long lastJoined;
@@ -23,7 +28,17 @@ final class BookReader {
     private BookReader() {}
 
     static int expectedMicros(BookRange range) {
-        return triesLevels(range) ? 20 : 150;
+        return triesLevels(range) ? 20 : RANGE_MICROS;
+    }
+
+    /** What a side of many levels has cost beyond the expected. */
+    static int furtherMicros(BookRange range, BookRange.Contents found) {
+        if (!triesLevels(range)) {
+            return 0;
+        }
+        return found.throughPrice() == 0
+                ? found.entries().length / 3 / LEVELS_PER_MICRO
+                : FEW_LEVELS / LEVELS_PER_MICRO + RANGE_MICROS;
     }
 
     static BookRange.Contents read(Core core, BookRange range) {

@@ -86,11 +86,10 @@ final class Publisher implements Role {
 
     private void readRange(Question question) {
         BookRange range = BookRange.decode(question.body());
-        looks.add(
-                question,
-                BookReader.expectedMicros(range),
-                core -> BookReader.read(core, range),
-                BookRange.Contents::encode);
+        looks.add(question, BookReader.expectedMicros(range), core -> BookReader.read(core, range), found -> {
+            looks.charge(BookReader.furtherMicros(range, found));
+            return found.encode();
+        });
     }
 
     private void answer(Question question) {

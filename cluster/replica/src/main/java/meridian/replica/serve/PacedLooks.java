@@ -47,7 +47,7 @@ public final class PacedLooks {
     }
 
     /** For a look that has turned out to take longer. */
-    void charge(int moreMicros) {
+    public void charge(int moreMicros) {
         allowance.spend(
                 MICROSECONDS.toNanos(moreMicros) * CORE_SHARE_ONE_IN,
                 replica.node().clock().nanoTime());

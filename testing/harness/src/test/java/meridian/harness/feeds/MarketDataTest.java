@@ -89,10 +89,12 @@ class MarketDataTest {
             venue.place(12, 1, Side.Sell, MID + 1 + order % 40, 1);
         }
         // Too many levels to be listed at once, so the price-level view is copied in ranges too.
-        for (int away = 50; away < 2_000; away++) {
+        for (int away = 50; away < 8_300; away++) {
             venue.place(12, 1, Side.Buy, MID - away, 1);
             venue.place(12, 1, Side.Sell, MID + away, 1);
         }
+        assertThat(List.of(Side.Buy, Side.Sell))
+                .allMatch(side -> venue.core.levels(1, side, 8_250).size() == 8_250);
         client.subscribe(1, view, FROM_SNAPSHOT);
         long numberAsked = venue.core.lastNumber(Channel.FEED, 1);
         venue.runUntil("the snapshot", () -> {
@@ -106,6 +108,28 @@ class MarketDataTest {
                 .number();
         assertThat(numberCopied - numberAsked).as("messages during the copy").isGreaterThan(2_000);
         assertMatchesCore(subscriber.book(1), view);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Levels", "Conflated"})
+    void theLevelsThatAFallHasLeftBehindTakeOneRoundTripForEachSide(BookView view) {
+        int roundTripSteps = 200;
+        venue.openTrader(12, 0, 1_000_000_000_000L);
+        for (int order = 0; order < 20_000; order++) {
+            venue.place(12, 1, Side.Sell, MID + 50 + order % 5_000, 1);
+        }
+        venue.run(200);
+        venue.replicas.forEach(replica -> replica.lookSteps = roundTripSteps);
+        long askedNanos = venue.nanoTime();
+
+        client.subscribe(1, view, FROM_SNAPSHOT);
+        awaitEnd(subscriber, 1);
+
+        assertThat((venue.nanoTime() - askedNanos) / 1_000_000).isLessThan(5 * roundTripSteps);
+        assertThat(List.of(
+                        subscriber.book(1).levels(Side.Buy, 20),
+                        subscriber.book(1).levels(Side.Sell, 20)))
+                .isEqualTo(bestOfCore());
     }
 
     @Test
