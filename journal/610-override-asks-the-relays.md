@@ -38,7 +38,9 @@ After `put-back` it said that history ends at 2,516, an order was filled, and th
 | `status` suggested `found` after a `put-back` | It does so only while no log has any entry | `RelayAheadTest` |
 | "A capacity of 0" | The figure is confidential, so the warning leaves it out for a caller without a key | `OutdatedKeysTest` |
 | A missing operator's key | `status` warns, and a refused action names the file and the variable | `OutdatedKeysTest` |
-| `up` and `promote` waited in silence | After 10 s they give each node's reason, and again when that changes | `WaitNoticesTest` has the waiting. `up` was also run by hand |
+| `up` and `promote` waited in silence | After 10 s they give each node's reason, and ever more seldom when that changes | `WaitNoticesTest` has the waiting. `up` was also run by hand |
 | `demo` gave no reasons | It counts rejections by their reason | `TallyTest` |
+| `snapshot` waited in silence too | The same notices, with the snapshotters' reasons | `WaitNoticesTest` |
+| `up` did not mention a history that could not open its file, and `fills` gave only SQLite's code | `up` adds a note, and the error names the missing directory | `UpAgainTest` |
 
 Stumble 7's cause stays. A replica that has applied records beyond the promotion has to begin again from a snapshot, and halting is how it does so. Under systemd nobody has to act.
