@@ -65,11 +65,15 @@ final class Prices {
             return;
         }
         instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, instrument.indexObservedNanos);
+        long markBefore = instrument.mark();
+        long fundingIndexBefore = instrument.fundingIndex;
         instrument.reference = instrument.index;
         venue.forgetTrust();
         venue.lookAtSources(instrument);
         if (instrument.perpetual) {
             accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);
+        }
+        if (instrument.mark() != markBefore || instrument.fundingIndex != fundingIndexBefore) {
             venue.priceLog.add(instrument);
         }
         instrument.indexSetNanos = venue.nowNanos;
