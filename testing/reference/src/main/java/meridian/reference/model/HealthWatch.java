@@ -225,12 +225,7 @@ public final class HealthWatch implements OutputHandler {
         watched.healthy = spare >= 0;
         watched.liquidations = account.liquidations;
         // In one era, prices can cost it all of its notional, and funding and more margin half of that each.
-        watched.cushion = spare - 3_000.0 * account.perpetuals.sum(HealthWatch::notionalThousands);
+        watched.cushion = spare - 3_000.0 * account.perpetuals.notionalThousands();
         watched.safeInEra = watched.cushion >= 0 ? era : 0;
-    }
-
-    private static long notionalThousands(Position position) {
-        long exposure = position.exposure();
-        return exposure == 0 ? 0 : 1 + position.instrument.up(position.instrument.mark(), exposure) / 1_000;
     }
 }

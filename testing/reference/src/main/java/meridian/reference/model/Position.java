@@ -23,6 +23,7 @@ final class Position {
 
     long countedInitialMargin;
     long countedMaintenanceMargin;
+    long countedNotionalThousands;
     private Positions owner;
 
     private long paid;
@@ -49,6 +50,12 @@ final class Position {
 
     long exposure() {
         return Math.max(reach(Side.Buy), reach(Side.Sell));
+    }
+
+    /** At least what its exposure is worth. Only {@link HealthWatch} needs it. */
+    long notionalThousands() {
+        long exposure = exposure();
+        return exposure == 0 ? 0 : 1 + instrument.up(instrument.mark(), exposure) / 1_000;
     }
 
     long initialMargin() {

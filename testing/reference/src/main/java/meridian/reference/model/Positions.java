@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** An account's positions in perpetuals. The three sums that every order needs are kept, exactly: a position is worked out again when it or its mark has changed. */
+/** An account's positions in perpetuals. The sums that every order needs are kept, exactly: a position is worked out again when it or its mark has changed. */
 final class Positions {
     /** Positions that are made together lie together in memory, which more than halves the cost of a sum. */
     private static final int MADE_AT_ONCE = 16;
@@ -18,6 +18,7 @@ final class Positions {
     private long unrealised;
     private long initialMargin;
     private long maintenanceMargin;
+    private long notionalThousands;
 
     /** Not worked out again yet, since it may well change once more. Null if there is none. */
     private Position changed;
@@ -60,6 +61,11 @@ final class Positions {
         return maintenanceMargin;
     }
 
+    long notionalThousands() {
+        catchUp();
+        return notionalThousands;
+    }
+
     private void catchUp() {
         onChange(null);
         if (prices.size() - pricesSeen > count) {
@@ -81,12 +87,15 @@ final class Positions {
         unrealised -= position.countedUnrealised;
         initialMargin -= position.countedInitialMargin;
         maintenanceMargin -= position.countedMaintenanceMargin;
+        notionalThousands -= position.countedNotionalThousands;
         position.countedUnrealised = position.unrealised();
         position.countedInitialMargin = position.initialMargin();
         position.countedMaintenanceMargin = position.maintenanceMargin();
+        position.countedNotionalThousands = position.notionalThousands();
         unrealised = Math.addExact(unrealised, position.countedUnrealised);
         initialMargin += position.countedInitialMargin;
         maintenanceMargin += position.countedMaintenanceMargin;
+        notionalThousands += position.countedNotionalThousands;
     }
 
     long sum(ToLongFunction<Position> figure) {
