@@ -66,6 +66,7 @@ class KeptFiguresTest {
         assertThat(positions.unrealised()).isEqualTo(positions.sum(Position::unrealised));
         assertThat(positions.initialMargin()).isEqualTo(positions.sum(Position::initialMargin));
         assertThat(positions.maintenanceMargin()).isEqualTo(positions.sum(Position::maintenanceMargin));
+        assertThat(positions.notionalThousands()).isEqualTo(positions.sum(Position::notionalThousands));
     }
 
     private void expectLargestHolders(Instrument instrument) {

@@ -1,0 +1,19 @@
+# 641: The full upgrade at peak, and a check that could not finish
+
+## The problem
+
+`release-at-peak.toml` rolls from 0.3.0, back and forward again at 300,000 requests a second, and had never had a verdict. The quiet machine at hand ends a command after 15 minutes, so [the check is a command of its own](../experiments/check-apart/README.md).
+We expected it to take ten minutes. In the first run the model had not got through the 204 million records after 870 s.
+
+## Why the model slowed down
+
+On [a tape of the same traffic](../experiments/checker-speed/README.md), its cost grew as accounts came to have positions in more of the 200 perpetuals.
+
+| The model's thread, in µs a record | Records 4 to 12 million | 28 to 36 million |
+|---|---|---|
+| Before | 3.4 | 4.9 |
+| A price that changes neither the mark nor the funding no longer has positions counted again | 2.6 | 3.5 |
+| Also, the watch for unhealthy accounts reads a kept sum of notional. Adding that up had grown to a fifth of the time | 2.5 | 2.4 |
+
+Each row is one run on busy processors, so only the trend counts. The last was back at 3.3 from 40 to 56 million, when the machine was fuller; we did not separate the two causes.
+The first change gains nothing while prices move. Neither checks less, and `KeptFiguresTest` holds every kept sum against a fresh one.
