@@ -136,6 +136,7 @@ def lose_quorum(trial, cluster, lost):
         await_that("the sequencers to ask for an operator", lambda: not saying("waiting for an operator") and cluster.statuses(cluster("sequencer")))
         trial.hold(3)
         if saying("a relay holds records"):
+            trial.broken += [("override-not-refused", node.name) for node in cluster("sequencer") if decide("override", node, "--accept-data-loss")]
             cluster.kill(cluster("orders", "feeds", "matching", "risk"), signal.SIGTERM)
             await_that("put-back", lambda: not any(decide("put-back", node) for node in cluster("sequencer")), 60)
 
