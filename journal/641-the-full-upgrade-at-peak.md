@@ -17,3 +17,11 @@ On [a tape of the same traffic](../experiments/checker-speed/README.md), its cos
 
 Each row is one run on busy processors, so only the trend counts. The last was back at 3.3 from 40 to 56 million, when the machine was fuller; we did not separate the two causes.
 The first change gains nothing while prices move. Neither checks less, and `KeptFiguresTest` holds every kept sum against a fresh one.
+
+## The runs
+
+All are on one machine of 32 virtual processors. A switch's figures are the longest waits that ended in each tenth of a second: their median in the two seconds before it, and their worst in the two after. Times are in ms.
+
+| Code | Verdict | Shed | p99 | Worst wait | Rolls, s | Activation | Rollback | Activation with the leader killed | Finalisation |
+|---|---|---|---|---|---|---|---|---|---|
+| 7c227537 | **None.** The harness found nothing, but no answer was checked | 0 | 100 | 582 | 145, 140, 117 | 21, 58 | 18, 69 | 13, 112 | 14, 31 |
