@@ -30,6 +30,10 @@ A cycle of the client's own thread counts for at most 35 ms of the 100. A thread
 | A session remembers which front ends were out of reach | Most sessions had never dialled the lost zone before |
 | `changeGateway` keeps the old connection until the new one answers | The workloads use it to stand for a connection that breaks |
 
+## On separate machines
+
+In one run of `target.toml` at 75b0a40a, the worst wait of each second from the cut's fourth on was 211 to 417 ms. It still had 55 orders refused later than 2 s after the cut, all in its third second. That cut took 0.6 s to reach every machine.
+
 ## What is left
 
 A client that is over 100 ms away opens a few TCP connections that it does not need, at each dial. Under TLS, a standby that was lost within the last 7 s may still look alive, and costs a session that reconnects 700 ms.
