@@ -26,3 +26,8 @@ We chose 700 ms, from which a desk no longer takes a stall for an election in ot
 | 800 | 1,023, 0 | 1,053, 0 | 1,199, 8,248 | 1,255, 8,558 |
 | 1,000 | 1,223, 0 | 1,315, 190 | 1,399, 9,053 | 1,534, 11,548 |
 | 1,200 | 1,423, 1,048 | 1,578, 1,940 | 1,599, 15,411 | 1,778, 18,256 |
+
+## Whose silence counts
+
+The tables above measured the 700 ms from a desk's own last answer, and that was wrong. After an election of 600 ms at four fifths of capacity, `BoundedWaitTest` had 5,241 orders refused instead of none: a desk's answers can wait behind the backlogs of other desks.
+The 700 ms now count from when the sequence last advanced, and a desk's own silence may last 1,250 ms, as before. Both tests pass unchanged. The tables were not made again.

@@ -3,6 +3,7 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import meridian.platform.Miniature;
+import meridian.protocol.soup.OrderEntry;
 
 /**
  * For how long a calm venue has suddenly given no answer, as in an election, or when every round trip grows by that much. The {@link Window}
@@ -17,12 +18,13 @@ final class Silence {
     private double calmPerNano;
     private boolean followsCalm;
     private long heardNanos;
+    private long advancedNanos;
     private long sentBefore;
     private long presentNanos;
     private long pastNanos;
 
     Silence(long nowNanos) {
-        heardNanos = nowNanos;
+        heardNanos = advancedNanos = nowNanos;
     }
 
     long nanos() {
@@ -33,14 +35,20 @@ final class Silence {
     void poll(long nowNanos, boolean heard, long sent, boolean windowWasFull) {
         if (heard) {
             pastNanos = nanos();
-            heardNanos = nowNanos;
+            heardNanos = advancedNanos = nowNanos;
             sentBefore = sent;
         }
         double usual = calmPerNano * (nowNanos - heardNanos + BURST_NANOS);
         followsCalm &= (isLong() || !windowWasFull) && sent - sentBefore <= BURST_REQUESTS + Window.HEADROOM * usual;
-        // An election is over by then. An outage's backlog needs fair turns, which a long queue would only delay.
-        followsCalm &= nowNanos - heardNanos <= Health.TROUBLE_NANOS;
+        // An outage's backlog needs fair turns, which a long queue would only delay. After an election the sequence
+        // advances sooner than that, though this desk's answers may still wait behind those of others.
+        followsCalm &= nowNanos - advancedNanos <= Health.TROUBLE_NANOS;
+        followsCalm &= nowNanos - heardNanos <= OrderEntry.WINDOW_NANOS;
         presentNanos = followsCalm ? Math.min(LONGEST_NANOS, nowNanos - heardNanos) : 0;
+    }
+
+    void onSequenceAdvanced(long nowNanos) {
+        advancedNanos = nowNanos;
     }
 
     boolean isLong() {

@@ -51,6 +51,7 @@ final class Window {
     private long sampleStartNanos;
     private long answeredBeforeSample;
     private long sequence;
+    private long sequenceAtPoll;
     private long sequenceBeforeSample;
     private boolean wasFull;
     private boolean stalled;
@@ -128,6 +129,10 @@ final class Window {
         long cycleNanos = Math.min(nowNanos - polledNanos, Latency.LONGEST_DRIFT_NANOS);
         longCycleNanos = Math.max(cycleNanos, longCycleNanos - cycleNanos / 2);
         polledNanos = nowNanos;
+        if (sequence > sequenceAtPoll) {
+            silence.onSequenceAdvanced(nowNanos);
+        }
+        sequenceAtPoll = sequence;
         silence.poll(nowNanos, answered != answeredAtPoll || !tripHasRequests, sent, wasFull);
         answeredAtPoll = answered;
         stalled |= silence.isLong();
