@@ -62,7 +62,16 @@ The rules then switched and went back at 300,000 a second, with worst waits of 8
 
 ## 6. With snapshotters of their own
 
-88 Zen 5 machines with 314 processors ran dd5c5995, for 79 processor-hours. Each zone now had a risk replica, and two more replicas were the snapshotters. [performance.md](../docs/performance.md#on-separate-machines) has the four runs.
+88 Zen 5 machines with 314 processors ran dd5c5995, for 79 processor-hours. Each zone now had a risk replica, and two more replicas were the snapshotters. A bare echo had a p99 of 14 to 22 ms.
+
+| Workload | Result | Offered | Executed | p50 | p99 | Worst wait |
+|---|---|---|---|---|---|---|
+| `crash`, with its leader killed | Passed, with nothing shed | 300,000 | 300,000 | 27 | 118 | 655 |
+| [A ramp](../experiments/machines/ramp.toml) of 7 s steps | Kept the promises, and shed nothing at its last step | 800,000 | 800,000 | 48 | 123 | 309 |
+| `twice-the-peak`, with its leader killed | Kept the promises, and shed nothing. **Missed** its other marks: liquidation's p99 was 2.6 s, and drop copy's 1.4 s | 600,000 | 600,000 | 43 | 179 | 514 |
+| `target`, before its zone is cut off | Shed nothing, but **failed**: drop copy was up to 8.0 s behind, and market data 3.3 s. Liquidation's p99 was 2.3 s | 600,000 | 600,000 | 27 | 98 | 352 |
+| The same run, without the leader's zone | Shed 1,347 orders, 72 of them later than its mark allows. The zone's risk replica was still behind at the end | 600,000 | 600,000 | 24 | 420 | 1,810 |
+
 **The fall of `target.toml` was executed in full,** and no order waited 2 s. The code, the layout and the hosts all differ from those of the run before, so nothing here says what each gained.
 
 It was close, and partly luck. One witness, on a slow machine, was 4 s behind by the end of the fall, and happened to be in the zone that was cut off. Had another zone gone, every order would have waited for it.

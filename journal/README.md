@@ -360,6 +360,25 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [581](581-the-figures-of-0-3-0-on-one-machine.md) The figures of 0.3.0 on one machine
 - [570](570-checking-while-the-hot-paths-were-rewritten.md) Checking the promises while the hot paths were rewritten
 - [572](572-runs-of-the-closing-check.md) Runs of the closing check
+- [600](600-tests-that-share-a-machine.md) Tests that share a machine
+- [601](601-where-the-builds-time-goes.md) Where the build's time goes
+- [610](610-override-asks-the-relays.md) `override` asks the relays first
+- [611](611-what-is-left-of-the-short-waits.md) Entries stay spaced, and four goals for short waits stay missed
+- [620](620-dialling-a-lost-zone.md) Dialling a lost zone
+- [621](621-a-window-after-an-outage.md) A desk's window after an outage
+- [622](622-a-failover-under-tls.md) A failover under TLS
+- [630](630-request-ends-are-bounded.md) Restarts cannot grow the state without bound
+- [631](631-the-prefetch-instruction.md) The prefetch instruction gains 7%, and stays out
+- [632](632-what-reading-ahead-cannot-gain.md) What else was tried for the deciding thread
+- [640](640-two-tests-that-failed-by-chance.md) Two tests of upgrades that failed by chance
+- [641](641-the-full-upgrade-at-peak.md) The full upgrade at peak, and a check that could not finish
+- [642](642-what-a-cut-changes.md) What cutting a release changes in the build
+- [650](650-liquidation-waits-for-bids.md) Liquidation waits for bids
+- [651](651-why-the-feeds-fell-behind.md) Why the feeds fell behind, and a risk replica that returns
+- [653](653-five-more-workloads-on-one-machine.md) Five more workloads on one machine
+- [654](654-levels-in-one-answer.md) A side's levels in one answer
+- [670](670-the-other-runbooks-followed.md) The other runbooks, followed
+- [680](680-the-target-on-the-release.md) The target on release 0.4.0
 
 ## The build, and the check of the promises
 
