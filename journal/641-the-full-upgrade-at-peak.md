@@ -25,3 +25,7 @@ All are on one machine of 32 virtual processors. A switch's figures are the long
 | Code | Verdict | Shed | p99 | Worst wait | Rolls, s | Activation | Rollback | Activation with the leader killed | Finalisation |
 |---|---|---|---|---|---|---|---|---|---|
 | 7c227537 | **None.** The harness found nothing, but no answer was checked | 0 | 100 | 582 | 145, 140, 117 | 21, 58 | 18, 69 | 13, 112 | 14, 31 |
+| 6567adbf | **Passed,** with every answer checked | 0 | 75 | 506 | 121, 123, 115 | 13, 54 | 14, 30 | 13, 95 | 12, 34 |
+
+The host withheld 37 s of processor time in the first run, and 5 s in the second. In the second the model took a steady 2.1 µs a record, and the whole check 493 s.
+The workload trades no stops, and kills the leader only at a switch. `testing/upgrade/run 0.3.0` has stops and a kill in the roll, at 2,000 orders a second.
