@@ -379,6 +379,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [654](654-levels-in-one-answer.md) A side's levels in one answer
 - [670](670-the-other-runbooks-followed.md) The other runbooks, followed
 - [680](680-the-target-on-the-release.md) The target on release 0.4.0
+- [675](675-the-rules-for-a-stranger.md) The rules for a stranger
 
 ## The build, and the check of the promises
 
@@ -393,7 +394,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 ## Bugs
 
-One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
+One page for each bug, in [bugs/](bugs): how it was found, how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
 
 ### Open
 
