@@ -41,3 +41,13 @@ As built, three copies of each took turns of 20,000 records through the first te
 
 Meridian gets its speed in Java, on well-kept libraries, and this is hand-assembled machine code in executable memory. It also failed `DeterminismTest`'s rule on what the core may call, which we ran only after it had gone in.
 It was taken out again, and is kept as [a patch](../experiments/core-turns/prefetch/README.md).
+
+## The product, without it
+
+These were taken in the same way on another quiet Zen 3 machine, so they do not compare with those above. The goals of 3.5 and 2.5 times are missed.
+
+| | a8213a42, one thread | 832875d7, two threads | Speed, by the medians | Processor time, before and after |
+|---|---|---|---|---|
+| `crash.toml` | 2,445; 2,185; 2,423 | 1,581; 1,346; 1,296 | 1.8 times | 2,691; 1,788 |
+| `peak.toml` | 1,027; 1,081; 1,277 | 727; 814; 891 | 1.3 times | 1,152; 1,047 |
+| 90% on one book | 1,109; 1,011; 1,172 | 701; 713; 854 | 1.6 times | 1,178; 936 |
