@@ -380,6 +380,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [670](670-the-other-runbooks-followed.md) The other runbooks, followed
 - [680](680-the-target-on-the-release.md) The target on release 0.4.0
 - [675](675-the-rules-for-a-stranger.md) The rules for a stranger
+- [681](681-a-build-beside-other-work.md) A build beside other work
 
 ## The build, and the check of the promises
 
