@@ -17,4 +17,4 @@ Nothing was mended between the last two, so the four failures count as open.
 | `FixOrdersTest.numbersGoOnAtAnotherFrontEndUntilTheyAreReset` | It failed in the same 20 s. That the lack of memory caused either is not shown |
 | `TimelineTest.aRelaysDiskFromBeforeARestoreHoldsNobodyUpAndIsCutBack` | All three sequencers took a relay's abandoned records for lost ones, and waited for an operator. That is probably the product's fault, and errs on the safe side. The test is unchanged |
 
-For the first we suspected `Runtime.maxMemory()`, which does vary under that test's collector, and the number of processors. Neither changed a seed's run in over a hundred repeats.
+For the first we suspected `Runtime.maxMemory()`, which does vary under that test's collector, and the number of processors. Over a hundred repeats of those seeds, with no relay beside them, all gave the same runs.
