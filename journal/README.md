@@ -381,6 +381,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [680](680-the-target-on-the-release.md) The target on release 0.4.0
 - [675](675-the-rules-for-a-stranger.md) The rules for a stranger
 - [681](681-a-build-beside-other-work.md) A build beside other work
+- [682](682-the-closing-check-in-short.md) The closing check of 0.4.0, in short
 
 ## The build, and the check of the promises
 
