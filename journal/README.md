@@ -375,6 +375,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [642](642-what-a-cut-changes.md) What cutting a release changes in the build
 - [650](650-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [651](651-why-the-feeds-fell-behind.md) Why the feeds fell behind, and a risk replica that returns
+- [652](652-an-hour-with-the-default-retention.md) An hour with the default retention
 - [653](653-five-more-workloads-on-one-machine.md) Five more workloads on one machine
 - [654](654-levels-in-one-answer.md) A side's levels in one answer
 - [670](670-the-other-runbooks-followed.md) The other runbooks, followed

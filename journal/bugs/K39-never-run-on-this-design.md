@@ -14,6 +14,10 @@ At 2ed4b923 and 086b4ff5 two more followed the others, once each. One step lost 
 
 [An hour with faults](../203-an-hour-with-faults.md) ran at 20,000 requests a second.
 
+[Another hour](../652-an-hour-with-the-default-retention.md) had the default retention, and its live heaps levelled off. It failed on time, since builds shared its processors.
+
+The target and `upgrade.toml` have run [on separate machines](../580-the-target-again.md).
+
 ## Still open
 
-There has been no run on separate machines, none under systemd, none of `upgrade.toml`, and none long enough to show that memory levels off. These are missing runs, so no test can fail for them.
+There has been no run under load with systemd, no hour that kept the 2 s, and no run as long as the retention period. One stall of 25 s in the second hour is not explained. These are missing runs, so no test can fail for them.
