@@ -11,7 +11,7 @@ The release has [one later change of code](621-a-window-after-an-outage.md#whose
 | The search for theft, and the drills | Busy | Passed |
 | 15,000 simulated seeds | Busy | **One failed,** and does so every time. In 66102381 one snapshotter is fenced, the other's archive is damaged 217 ms later, and both front ends send their readers away |
 | 100 chaos schedules | Busy | **Twenty failed,** with waits of up to 61 s. One of them never became ready, one gave no final hash, and in two a fault did not land |
-| An hour at the average load, with faults and default retention | Busy | **Failed** on time. None of its 72.4 million requests was wrong, lost or unanswered, and the live heaps were level |
+| [An hour](652-an-hour-with-the-default-retention.md) at 20,000 requests a second, with faults and default retention | Busy | **Failed** on time. None of its 72.4 million requests was wrong, lost or unanswered, and the live heaps were level |
 
 The traders of `peak` and `power` keep no window, so those two failures look like [O7](bugs/O7-waits-had-no-bound.md). That is not shown.
 
