@@ -131,15 +131,24 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
 
     private Object putBack(Map<String, String> parameters) throws IOException {
         String reason = required(parameters, "reason");
-        String lost = parameters.getOrDefault("lost", "");
-        Set<NodeConfig> lostRelays = Arrays.stream(lost.split(","))
-                .filter(name -> !name.isBlank())
-                .map(name -> named(name.strip(), NodeRole.RELAY))
-                .collect(Collectors.toSet());
-        logDecision("put-back, " + (lostRelays.isEmpty() ? "" : "without " + lost + ", ") + reason);
+        Set<NodeConfig> lostRelays = lostRelays(parameters);
+        logDecision("put-back, " + without(lostRelays) + reason);
         long sequence = consensus.overrides().putBack(lostRelays);
         node.admin().event("override", sequence, "a relay's records have been put back: " + reason);
         return Map.of("sequence", sequence);
+    }
+
+    private Set<NodeConfig> lostRelays(Map<String, String> parameters) {
+        return Arrays.stream(parameters.getOrDefault("lost", "").split(","))
+                .filter(name -> !name.isBlank())
+                .map(name -> named(name.strip(), NodeRole.RELAY))
+                .collect(Collectors.toSet());
+    }
+
+    private static String without(Set<NodeConfig> relays) {
+        return relays.isEmpty()
+                ? ""
+                : relays.stream().map(NodeConfig::name).sorted().collect(Collectors.joining(",", "without ", ", "));
     }
 
     /** The record is on disk before the decision takes effect, since the sequence cannot take it while it is down. */
@@ -156,8 +165,11 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
     private Object override(Map<String, String> parameters) throws IOException {
         String reason = required(parameters, "reason");
         long giveUpTo = Long.parseLong(parameters.getOrDefault("give_up_to", "0"));
-        logDecision((giveUpTo > 0 ? "giving up the relays' records up to " + giveUpTo + ", " : "") + reason);
-        Overrides.DeclaredEnd end = consensus.overrides().overrideGuard(giveUpTo);
+        Set<NodeConfig> lostRelays = lostRelays(parameters);
+        logDecision((giveUpTo > 0 ? "giving up the relays' records up to " + giveUpTo + ", " : "")
+                + without(lostRelays)
+                + reason);
+        Overrides.DeclaredEnd end = consensus.overrides().overrideGuard(giveUpTo, lostRelays);
         String last = end.lastSequence().isPresent()
                 ? "record " + end.lastSequence().getAsLong()
                 : "the last record of the best log";

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -31,6 +33,7 @@ import meridian.sequencer.rejoin.BootMemory;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Source;
+import meridian.stream.relay.Relay;
 import org.apache.ratis.util.FileUtils;
 
 /** Real sequencers with real sockets and disks in this JVM, and two traders. Segments are small, so logs compact. */
@@ -41,6 +44,7 @@ final class Cluster implements AutoCloseable {
     private final LiveNode gateway;
     private final List<Trader> traders;
     private final List<Integer> heldPorts;
+    private final boolean hasLoneRelay;
     private ClusterConfig config;
 
     /** Without it, every start is like one after a reboot. */
@@ -73,6 +77,7 @@ final class Cluster implements AutoCloseable {
                 .nodes(NodeRole.ORDERS, 2)
                 .set(Setting.SEGMENT_MB, 1);
         settings.forEach(layout::set);
+        hasLoneRelay = relays == 1;
         ClusterConfig full = layout.build();
         heldPorts = full.nodes().stream().map(NodeConfig::port).toList();
         heldPorts.forEach(FreePorts::hold);
@@ -93,9 +98,56 @@ final class Cluster implements AutoCloseable {
     }
 
     void start(String name, boolean newCluster) throws IOException {
-        LiveNode node = LiveNode.embedded(config, name);
+        LiveNode node = LiveNode.embedded(fileWithout(unusedRelays()), name);
         running.put(name, node);
         Sequencer.start(node, newCluster, memory == null ? BootMemory.none() : BootMemory.in(memory, node));
+    }
+
+    /** A lone relay is a part of the venue only from when a test first starts it. */
+    private List<String> unusedRelays() {
+        List<NodeConfig> relays = config.nodes(NodeRole.RELAY);
+        return hasLoneRelay
+                ? relays.stream()
+                        .filter(relay -> Files.notExists(StreamLog.directoryIn(relay.directory())))
+                        .map(NodeConfig::name)
+                        .toList()
+                : List.of();
+    }
+
+    /** The caller closes it. */
+    LiveNode startRelay(String name) {
+        LiveNode relay = LiveNode.embedded(config, name);
+        Relay.start(relay);
+        return relay;
+    }
+
+    void startAll(List<String> members) throws IOException {
+        for (String member : members) {
+            start(member);
+        }
+    }
+
+    /** Until it has all that the leader has now. */
+    void awaitRelay(LiveNode relay) {
+        long sequence = gauge(leader(), "sequence");
+        await("the relay", () -> relay.admin().sequence() >= sequence);
+    }
+
+    /** Overrides each member that says these words, once, until one leads. */
+    void overrideThoseThatSay(String words, String lostRelays) {
+        Set<String> overridden = new HashSet<>();
+        await("a leader", () -> {
+            for (String member : names()) {
+                if (whyNotReady(member).contains(words) && overridden.add(member)) {
+                    try {
+                        post(member, "/admin/override", Map.of("reason", "disks lost", "lost", lostRelays));
+                    } catch (Exception refused) {
+                        assertThat(refused).hasMessageContaining("not waiting");
+                    }
+                }
+            }
+            return !leaders().isEmpty();
+        });
     }
 
     /** From now on a restart is of the process alone. Restarts every member, so that each has something to remember. */

@@ -31,7 +31,7 @@ class RelayAheadTest {
     @Test
     void anOldDiskAndALostOneAreNoticedAndTheRecordsPutBack() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3);
-                LiveNode relay = startRelay(cluster)) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             cluster.trade(100);
             List<String> members = cluster.names();
             Path earlier = cluster.copyDisk("sequencer-2");
@@ -49,7 +49,7 @@ class RelayAheadTest {
     @Test
     void recordsArePutBackInPlaceOfEntriesThatWereNeverCommitted() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3);
-                LiveNode relay = startRelay(cluster)) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             cluster.trade(100);
             List<String> members = cluster.names();
             List<String> lost = cluster.followers();
@@ -72,7 +72,7 @@ class RelayAheadTest {
     @Test
     void aRelayAloneCanBringBackAllThree() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3);
-                LiveNode relay = startRelay(cluster)) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             List<String> members = cluster.names();
             tradeAndCrashAll(cluster, relay);
             for (String member : members) {
@@ -89,7 +89,7 @@ class RelayAheadTest {
     @Test
     void noMemberIsOverriddenUntilTheRelaysRecordsArePutBack() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3);
-                LiveNode relay = startRelay(cluster)) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             leaveOnlyALaggardItsDisk(cluster, relay);
             long held = relay.admin().sequence();
 
@@ -112,7 +112,7 @@ class RelayAheadTest {
     @Test
     void theyAreGivenUpOnlyByAnOperatorWhoNamesTheLast() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3);
-                LiveNode relay = startRelay(cluster)) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             leaveOnlyALaggardItsDisk(cluster, relay);
             long held = relay.admin().sequence();
             long kept = cluster.gauge(LAGGARD, "log_ends_at");
@@ -156,12 +156,12 @@ class RelayAheadTest {
     @Test
     void onlyOneMemberPutsRecordsBackWhenAllAreToldToAtOnce() throws Exception {
         try (Cluster cluster = Cluster.withTwoRelays(directory);
-                LiveNode relay = startRelay(cluster);
+                LiveNode relay = cluster.startRelay("relay-1");
                 LiveNode lagging = LiveNode.embedded(cluster.fileWithout(List.of("relay-1")), "relay-2")) {
             Relay.start(lagging);
             List<String> members = cluster.names();
             cluster.trade(100);
-            awaitRelay(cluster, lagging);
+            cluster.awaitRelay(lagging);
             lagging.isolate(true);
             Cluster.pause(1_200); // It gives up its links, so that no block waits in them for its return.
             tradeAndCrashAll(cluster, relay);
@@ -201,7 +201,7 @@ class RelayAheadTest {
     /** False if the leaver was dismissed before it was sent its removal. It then thinks itself a member, which is another scene. */
     private boolean putBackBesideARemovedMember(Path home) throws Exception {
         try (Cluster cluster = Cluster.of(Files.createDirectories(home), 4);
-                LiveNode relay = startRelay(cluster)) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             List<String> all = cluster.names();
             String removed = cluster.leader();
             List<String> staying = cluster.followers();
@@ -233,7 +233,7 @@ class RelayAheadTest {
             cluster.crash(removed);
             overrideAll(cluster);
             cluster.trade(500);
-            awaitRelay(cluster, relay);
+            cluster.awaitRelay(relay);
             assertThat(relay.haltReason()).isNotDone();
             assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(staying);
             return true;
@@ -260,7 +260,7 @@ class RelayAheadTest {
     @Test
     void whatTheSurvivorsLogHoldsIsNotSaidToBeLostAlthoughItsStreamLacksIt() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3);
-                LiveNode relay = startRelay(cluster)) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             List<String> members = cluster.names();
             cluster.crash("sequencer-3");
             tradeAndCrashAll(cluster, relay);
@@ -284,16 +284,10 @@ class RelayAheadTest {
         }
     }
 
-    private static LiveNode startRelay(Cluster cluster) throws IOException {
-        LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1");
-        Relay.start(relay);
-        return relay;
-    }
-
     private static void tradeAndCrashAll(Cluster cluster, LiveNode relay) {
         cluster.trade(500);
         cluster.awaitAllApplied();
-        awaitRelay(cluster, relay);
+        cluster.awaitRelay(relay);
         cluster.names().forEach(cluster::crash);
     }
 
@@ -328,13 +322,8 @@ class RelayAheadTest {
     /** The sessions go on from their last IDs, and the relay takes the new blocks as its own history's. */
     private static void goOn(Cluster cluster, LiveNode relay) {
         cluster.trade(500);
-        awaitRelay(cluster, relay);
+        cluster.awaitRelay(relay);
         assertThat(relay.haltReason()).isNotDone();
         cluster.stopAndCheckStreams();
-    }
-
-    private static void awaitRelay(Cluster cluster, LiveNode relay) {
-        long sequence = cluster.gauge(cluster.leader(), "sequence");
-        cluster.await("the relay", () -> relay.admin().sequence() >= sequence);
     }
 }

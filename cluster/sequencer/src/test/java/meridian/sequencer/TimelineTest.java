@@ -21,7 +21,8 @@ import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
-import meridian.stream.relay.Relay;
+import meridian.stream.log.TimelinesFile;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,7 +61,7 @@ class TimelineTest {
             cluster.trade(100);
             List<String> most = List.of(cluster.leader(), cluster.followers().get(0));
             most.forEach(cluster::crash);
-            start(cluster, most);
+            cluster.startAll(most);
             cluster.trade(100);
             assertThat(stopAndListCauses(cluster)).containsExactly(Founded, ColdStart);
         }
@@ -77,7 +78,7 @@ class TimelineTest {
             for (String member : lost) {
                 cluster.wipe(member);
             }
-            start(cluster, lost);
+            cluster.startAll(lost);
             cluster.await("it to ask", () -> cluster.whyNotReady(lost.get(0)).contains("have their data"));
             cluster.post(lost.get(0), "/admin/override", Map.of("reason", "two disks lost"));
             cluster.trade(100);
@@ -94,7 +95,7 @@ class TimelineTest {
             cluster.trade(100);
             cluster.awaitAllApplied();
             MEMBERS.forEach(cluster::stop);
-            start(cluster, MEMBERS);
+            cluster.startAll(MEMBERS);
             cluster.trade(100);
             assertThat(stopAndListCauses(cluster)).containsExactly(Founded, Restored, ColdStart);
         }
@@ -147,17 +148,12 @@ class TimelineTest {
     @Test
     void aRelaysDiskFromBeforeARestoreHoldsNobodyUpAndIsCutBack() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
-            Map<String, Path> backup = backUp(cluster);
-            try (LiveNode relay = startRelay(cluster, "relay-1")) {
-                cluster.trade(2_000);
-                cluster.await("the relay", () -> relay.admin().sequence() > 4_000);
-            }
-            MEMBERS.forEach(cluster::crash);
-            restore(cluster, backup);
+            Map<String, Path> backup = backUpInThePresentTimeline(cluster);
+            restoreWithoutALongerRelay(cluster, backup);
             MEMBERS.forEach(cluster::crash);
 
-            try (LiveNode relay = startRelay(cluster, "relay-1")) {
-                start(cluster, MEMBERS);
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
                 cluster.awaitAllReady();
                 cluster.await("the relay", () -> relay.admin().reasonsNotReady().isEmpty());
                 assertThat(relay.admin().sequence()).isLessThan(4_000);
@@ -166,17 +162,83 @@ class TimelineTest {
         }
     }
 
+    /** Each branch has a timeline that the other lacks, so the relay's could as well be the venue's. */
+    @Test
+    void oneThatIsInATimelineWhichTheyNeverKnewWaitsForAnOperator() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            Map<String, Path> backup = backUp(cluster);
+            MEMBERS.forEach(cluster::crash);
+            cluster.startAll(MEMBERS);
+            restoreWithoutALongerRelay(cluster, backup);
+            MEMBERS.forEach(cluster::crash);
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
+                for (String member : MEMBERS) {
+                    cluster.await(
+                            "it to ask", () -> cluster.whyNotReady(member).contains("an operator: a relay holds"));
+                }
+                assertThat(relay.admin().status()).containsEntry("stream_abandoned", 0L);
+            }
+        }
+    }
+
+    /** As after a crash between logging a timeline's start and applying it. */
+    @Test
+    void aMemberThatHasOnlyLoggedTheRestoreTakesItsPeersWordForIt() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            restoreWithoutALongerRelay(cluster, backUpInThePresentTimeline(cluster));
+            String best = cluster.leader();
+            cluster.followers().forEach(cluster::crash);
+            cluster.names().forEach(cluster::crash);
+            Files.delete(cluster.directory(best).resolve("timelines"));
+            FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory(best)));
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
+                cluster.awaitAllReady();
+                cluster.await("the relay", () -> relay.admin().reasonsNotReady().isEmpty());
+                assertThat(relay.admin().status()).containsEntry("stream_abandoned", 1L);
+            }
+        }
+    }
+
+    /** An election in the moment after the last copy's restart may begin a timeline, which none of the copies knows. */
+    private static Map<String, Path> backUpInThePresentTimeline(Cluster cluster) throws IOException {
+        while (true) {
+            Map<String, Path> backup = backUp(cluster);
+            cluster.trade(1);
+            cluster.awaitAllApplied();
+            if (TimelinesFile.read(backup.get("sequencer-3"))
+                    .equals(TimelinesFile.read(cluster.directory("sequencer-3")))) {
+                return backup;
+            }
+            for (Path copy : backup.values()) {
+                FileUtils.deleteFully(copy);
+            }
+        }
+    }
+
+    private static void restoreWithoutALongerRelay(Cluster cluster, Map<String, Path> backup) throws IOException {
+        try (LiveNode relay = cluster.startRelay("relay-1")) {
+            cluster.trade(2_000);
+            cluster.await("the relay", () -> relay.admin().sequence() > 4_000);
+        }
+        MEMBERS.forEach(cluster::crash);
+        restore(cluster, backup);
+    }
+
     @Test
     void putBackGoesWithoutOnlyThoseRelaysThatAreNamedAsLost() throws Exception {
         try (Cluster cluster = Cluster.withTwoRelays(directory);
-                LiveNode relay = startRelay(cluster, "relay-1")) {
+                LiveNode relay = cluster.startRelay("relay-1")) {
             cluster.trade(100);
             cluster.await("the relay", () -> relay.admin().sequence() > 200);
             MEMBERS.forEach(cluster::crash);
             for (String member : MEMBERS) {
                 cluster.wipe(member);
             }
-            start(cluster, MEMBERS);
+            cluster.startAll(MEMBERS);
             cluster.await("it to ask", () -> cluster.whyNotReady("sequencer-1").contains("put-back"));
 
             assertThatThrownBy(() -> putBack(cluster, "")).hasMessageContaining("relay-2 does not answer");
@@ -188,12 +250,6 @@ class TimelineTest {
 
     private static Object putBack(Cluster cluster, String lost) throws Exception {
         return cluster.post("sequencer-1", "/admin/put-back", Map.of("reason", "disks lost", "lost", lost));
-    }
-
-    private static LiveNode startRelay(Cluster cluster, String name) {
-        LiveNode relay = LiveNode.embedded(cluster.file(), name);
-        Relay.start(relay);
-        return relay;
     }
 
     private static Map<String, Path> backUp(Cluster cluster) throws IOException {
@@ -209,16 +265,11 @@ class TimelineTest {
         for (String member : MEMBERS) {
             cluster.restoreDisk(member, backup.get(member));
         }
-        start(cluster, MEMBERS);
+        cluster.startAll(MEMBERS);
+        cluster.overrideThoseThatSay("every relay to answer", "relay-1");
         cluster.awaitAllReady();
         cluster.trade(1);
         cluster.awaitAllApplied();
-    }
-
-    private static void start(Cluster cluster, List<String> members) throws IOException {
-        for (String member : members) {
-            cluster.start(member);
-        }
     }
 
     private static List<TimelineCause> stopAndListCauses(Cluster cluster) {

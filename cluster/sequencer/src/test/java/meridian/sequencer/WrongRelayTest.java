@@ -227,7 +227,7 @@ class WrongRelayTest {
             cluster.await("it to say why", () -> cluster.whyNotReady(member).contains("have their data"));
         }
         for (String member : members.subList(0, 2)) {
-            cluster.post(member, "/admin/override", Map.of("reason", "two disks lost"));
+            cluster.post(member, "/admin/override", Map.of("reason", "two disks lost", "lost", "relay-1"));
         }
         cluster.trade(100);
         cluster.stopAndCheckStreams();

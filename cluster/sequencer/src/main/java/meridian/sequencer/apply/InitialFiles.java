@@ -14,16 +14,16 @@ import meridian.sequencer.rejoin.Position;
 
 /** The files of a voter that takes over a history which ended elsewhere, as after a migration. */
 public final class InitialFiles {
-    private static final Position START = new Position(1, 1);
 
     private InitialFiles() {}
 
     /** Writes them into an empty directory, and returns the state as read back. Every voter must be given the same. */
     public static NumberingState write(
             Path nodeDirectory, ClusterConfig cluster, List<Integer> voters, NumberingState state) throws IOException {
+        Position start = Position.beyond(state.end());
         Path file = nodeDirectory.resolve(CheckpointFile.NAME);
-        SharedDisk.replace(file, new Checkpoint(START, Membership.of(voters), state).encode(ClusterVersions.FIRST));
-        EmptyLog.write(nodeDirectory, cluster, START.term());
+        SharedDisk.replace(file, new Checkpoint(start, Membership.of(voters), state).encode(ClusterVersions.FIRST));
+        EmptyLog.write(nodeDirectory, cluster, start.term());
         return Checkpoint.decode(Files.readAllBytes(file)).state();
     }
 }

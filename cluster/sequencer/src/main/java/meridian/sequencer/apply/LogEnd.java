@@ -63,7 +63,7 @@ public record LogEnd(Position position, Membership membership, NumberingState st
     }
 
     boolean holds(HistoryEnd other) {
-        return new HistoryEnd(state.timelines(), state.sequence()).includes(other);
+        return state.end().includes(other);
     }
 
     boolean gives(Block block) {

@@ -20,8 +20,8 @@ import meridian.stream.net.StreamReader;
 
 /**
  * Takes a relay's stream for history, at an operator's word. The records give the session table, and with it a checkpoint
- * that lies beyond every member's log. So this member wins the next election, and the others fetch that checkpoint as they
- * would after any long absence. Every method blocks.
+ * that lies beyond every member's log, and beyond those of the lost disks. So this member wins the next election, and the others
+ * fetch that checkpoint as they would after any long absence. Every method blocks.
  */
 public final class PutBack {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -62,7 +62,11 @@ public final class PutBack {
         for (NumberingState start : starts) {
             Optional<NumberingState> state = stateAt(node, choice, start);
             if (state.isPresent()) {
-                return new Checkpoint(new Position(Math.max(1, best.term()), best.index() + 2), members, state.get());
+                Position beyond = Position.beyond(state.get().end());
+                return new Checkpoint(
+                        new Position(Math.max(beyond.term(), best.term()), Math.max(beyond.index(), best.index() + 2)),
+                        members,
+                        state.get());
             }
         }
         throw new IOException(relay.name() + " does not hold the records that follow "

@@ -1,11 +1,16 @@
 package meridian.sequencer.apply;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -15,12 +20,14 @@ import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.StreamEnds;
 import meridian.stream.block.Block;
+import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
 import meridian.stream.net.Source;
 
 /**
  * Asks the relays how far the stream went, while no leader has survived to say so. A relay holds only what was committed, so
- * one that is beyond the best log proves a loss that the sequencers' disks may not show. No relay has to be up. The consensus
- * thread reviews; any thread may ask for the finding.
+ * one that is beyond the best log proves a loss that the sequencers' disks may not show. One that is silent proves nothing. The
+ * consensus thread reviews; any thread may ask for the finding.
  */
 public final class RelayCheck {
     /** An ordinary election, or a restart beside a leader, is over before anything is done. */
@@ -29,26 +36,33 @@ public final class RelayCheck {
     /** For a relay that neither answers nor refuses the connection. */
     private static final long PATIENCE_NANOS = 3_000_000_000L;
 
+    private static final Comparator<HistoryEnd> BY_SEQUENCE = Comparator.comparingLong(HistoryEnd::sequence);
+
     private final Node node;
     private final Network network;
     private final Applier applier;
     private final List<NodeConfig> relays;
     private final List<Source> sources = new ArrayList<>();
+    private final Set<NodeConfig> answered = new HashSet<>();
+
+    /** A relay that was once seen ahead has proved the loss, even if it then dies. */
+    private final Map<NodeConfig, HistoryEnd> ahead = new LinkedHashMap<>();
+
     private long neededSinceNanos;
     private volatile Position checked;
     private CompletableFuture<Optional<LogEnd>> numbered;
     private volatile Finding finding;
 
-    /** @param relay the one that is furthest beyond the log, if any is, with {@code relaySequence} its last number */
-    public record Finding(LogEnd end, Optional<NodeConfig> relay, long relaySequence, Set<NodeConfig> allAhead) {
-        private Finding with(NodeConfig ahead, long sequence) {
-            Set<NodeConfig> all = new HashSet<>(allAhead);
-            all.add(ahead);
-            return sequence > relaySequence
-                    ? new Finding(end, Optional.of(ahead), sequence, all)
-                    : new Finding(end, relay, relaySequence, all);
-        }
-
+    /**
+     * @param relay the one that is furthest beyond the log, if any is, with {@code relaySequence} its last number
+     * @param silent those that have not answered
+     */
+    public record Finding(
+            LogEnd end,
+            Optional<NodeConfig> relay,
+            long relaySequence,
+            Set<NodeConfig> allAhead,
+            List<NodeConfig> silent) {
         public StreamEnds ends() {
             return new StreamEnds(
                     end.state().sequence(), relay.map(NodeConfig::id).orElse(0), relaySequence);
@@ -57,6 +71,24 @@ public final class RelayCheck {
         public Optional<String> shortfall() {
             return relay.map(ahead -> ahead.name() + " holds records that this sequencer lacks, up to " + relaySequence
                     + ", and its own log would end at " + end.state().sequence());
+        }
+
+        public Optional<String> silence() {
+            return silent.isEmpty() ? Optional.empty() : Optional.of("it has had no answer from " + namesOf(silent));
+        }
+
+        /** Why an operator who has declared these relays lost may not end history yet. */
+        public Optional<String> objectionToGoingWithout(Set<NodeConfig> lost) {
+            return lost.containsAll(silent)
+                    ? Optional.empty()
+                    : silence()
+                            .map(text -> text + ", and a relay may hold records that clients have heard of."
+                                    + " Start each. To go on without whatever they hold, add --lost "
+                                    + namesOf(silent));
+        }
+
+        private static String namesOf(List<NodeConfig> relays) {
+            return relays.stream().map(NodeConfig::name).collect(Collectors.joining(","));
         }
     }
 
@@ -73,12 +105,13 @@ public final class RelayCheck {
                 .filter(found -> found.end().position().equals(last));
     }
 
-    public void review(RatisServer log, boolean needed, long nowNanos) {
+    /** @param committed the newest timelines that this member or a peer of the same history has applied */
+    public void review(RatisServer log, boolean needed, Timelines committed, long nowNanos) {
         Position last = needed ? log.last() : null;
         if (last == null || !last.equals(checked)) {
             startOver(last, nowNanos);
         } else if (nowNanos - neededSinceNanos >= QUIET_NANOS) {
-            number(log, last).ifPresent(end -> compare(end, nowNanos));
+            number(log, last).ifPresent(end -> compare(end, committed, nowNanos));
         }
     }
 
@@ -89,6 +122,8 @@ public final class RelayCheck {
         finding = null;
         sources.forEach(Source::close);
         sources.clear();
+        answered.clear();
+        ahead.clear();
     }
 
     private Optional<LogEnd> number(RatisServer log, Position last) {
@@ -100,29 +135,37 @@ public final class RelayCheck {
         return numbered.getNow(Optional.empty());
     }
 
-    private void compare(LogEnd end, long nowNanos) {
+    private void compare(LogEnd end, Timelines committed, long nowNanos) {
         if (sources.size() < relays.size()) {
             neededSinceNanos = nowNanos - QUIET_NANOS;
             relays.forEach(relay -> sources.add(new Source(node.clock(), network, relay.peerAddress())));
         }
-        // A relay that was once seen ahead has proved the loss, even if it then dies.
-        Finding worst = finding != null ? finding : new Finding(end, Optional.empty(), 0, Set.of());
-        boolean allHeard = true;
+        boolean anyAwaited = false;
         for (int i = 0; i < sources.size(); i++) {
-            Source source = sources.get(i);
-            Comparison comparison = compare(source, end, nowNanos);
-            allHeard &= comparison != Comparison.AWAITED;
+            Comparison comparison = compare(sources.get(i), end, nowNanos);
+            anyAwaited |= comparison == Comparison.AWAITED;
             if (comparison == Comparison.AHEAD) {
-                worst = worst.with(relays.get(i), source.end().sequence());
+                ahead.merge(relays.get(i), sources.get(i).end(), BinaryOperator.maxBy(BY_SEQUENCE));
+            }
+            if (comparison == Comparison.AHEAD || comparison == Comparison.NOTHING_MORE) {
+                answered.add(relays.get(i));
             }
         }
-        if (allHeard || nowNanos - neededSinceNanos > PATIENCE_NANOS) {
-            finding = worst;
+        ahead.values().removeIf(committed::hasGivenUp);
+        if (finding != null || !anyAwaited || nowNanos - neededSinceNanos > PATIENCE_NANOS) {
+            Optional<NodeConfig> furthest = ahead.keySet().stream().max(Comparator.comparing(ahead::get, BY_SEQUENCE));
+            finding = new Finding(
+                    end,
+                    furthest,
+                    furthest.map(relay -> ahead.get(relay).sequence()).orElse(0L),
+                    Set.copyOf(ahead.keySet()),
+                    relays.stream().filter(relay -> !answered.contains(relay)).toList());
         }
     }
 
     private enum Comparison {
         AWAITED,
+        DOWN,
         NOTHING_MORE,
         AHEAD
     }
@@ -134,9 +177,7 @@ public final class RelayCheck {
         boolean needsDigest = alive && sequence <= end.state().sequence() && !end.settles(sequence);
         relay.follow(needsDigest ? Feed.HEADERS : Feed.STATUS, Math.max(1, sequence), nowNanos);
         if (!alive) {
-            return relay.wasTurnedAway() ? Comparison.NOTHING_MORE : Comparison.AWAITED;
-        } else if (applier.timelines().hasGivenUp(relay.end())) {
-            return Comparison.NOTHING_MORE;
+            return relay.wasTurnedAway() ? Comparison.DOWN : Comparison.AWAITED;
         } else if (!end.holds(relay.end())) {
             return Comparison.AHEAD;
         } else if (!needsDigest) {

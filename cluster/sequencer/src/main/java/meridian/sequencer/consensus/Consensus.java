@@ -32,6 +32,7 @@ import meridian.sequencer.rejoin.Report.Flag;
 import meridian.sequencer.rejoin.StreamEnds;
 import meridian.sequencer.standby.Standby;
 import meridian.sequencer.standby.Supersession;
+import meridian.stream.block.HistoryEnd;
 
 /** The duty that takes input, replicates it, and keeps an eye on the other members. */
 public final class Consensus implements Duty {
@@ -109,8 +110,8 @@ public final class Consensus implements Duty {
         relays = new RelayCheck(node, network, applier);
         standby = new Standby(node, raft, guard, applier);
         supersession = new Supersession(node, raft, applier);
-        readiness =
-                new Readiness(node, raft, guard, survey, watch, leadership, backlog, applier, peers.forks(), relays);
+        readiness = new Readiness(
+                node, raft, guard, survey, watch, leadership, backlog, applier, peers.forks(), relays, continuity);
         overrides = new Overrides(
                 node,
                 peers,
@@ -189,7 +190,9 @@ public final class Consensus implements Duty {
                     survey.since(openedNanos),
                     ratis.membership().voters(),
                     raft.stampAtOpening().orLater(applier.stamp()));
-            relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
+            HistoryEnd newest = peers.forks().newest();
+            guard.onHistories(newest, peers.forks().outdated());
+            relays.review(ratis, isStartingAgain(nowNanos), newest.timelines(), nowNanos);
             observeTimeline(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             if (ratis.leads() && ratis.term() == own.term() && !continuity.hasDecided(own.term())) {
@@ -292,6 +295,10 @@ public final class Consensus implements Duty {
         Optional<RelayCheck.Finding> finding = relays.findingFor(last);
         set(flags, Flag.RELAYS_UNCHECKED, finding.isEmpty());
         set(flags, Flag.RELAY_AHEAD, finding.flatMap(RelayCheck.Finding::relay).isPresent());
+        set(
+                flags,
+                Flag.RELAY_SILENT,
+                finding.filter(found -> !found.silent().isEmpty()).isPresent());
         return new Report(
                 node.config().id(),
                 Math.max(Math.max(ratis.term(), last.term()), guard.floorTerm()),

@@ -117,7 +117,7 @@ final class Continuity {
         // goes on.
         if (awaited.stream().allMatch(peer -> goesOn && peer.is(Flag.IN_TIMELINE))
                 && own.membership().isMajority(heardIds)) {
-            boolean restored = !own.membership().meetsEveryMajority(ids(heard, report -> !report.is(Flag.COPIED)));
+            boolean restored = Report.showARestore(own.membership(), heard);
             TimelineCause cause = givenUp
                     ? TimelineCause.RecordsGivenUp
                     : restored ? TimelineCause.Restored : TimelineCause.ColdStart;

@@ -84,8 +84,9 @@ public final class Overrides {
      * Blocks until the best log has been compared with the relays, or has had its time. Returns where history now ends.
      *
      * @param giveUpTo the last of the relays' records that the operator has agreed to lose, or 0
+     * @param lostRelays those that the operator has agreed to go without, whatever they hold
      */
-    public DeclaredEnd overrideGuard(long giveUpTo) throws IOException {
+    public DeclaredEnd overrideGuard(long giveUpTo, Set<NodeConfig> lostRelays) throws IOException {
         long askedNanos = node.clock().nanoTime();
         for (; ; LockSupport.parkNanos(LOOK_NANOS)) {
             RatisServer ratis = raft.server();
@@ -99,9 +100,12 @@ public final class Overrides {
             List<Report> heard = heardSinceOpening.get();
             BestLog best =
                     new BestLog(with(own, heard), with(own, survey.reportsSince(nowNanos - Consensus.FRESH_NANOS)));
-            Optional<String> objection = guard.isTrusted() ? Optional.empty() : best.objection(giveUpTo, this::nameOf);
+            Optional<String> objection = guard.isTrusted()
+                    ? Optional.empty()
+                    : best.objection(giveUpTo, this::nameOf)
+                            .or(() -> best.isBesideALeader() ? Optional.empty() : silentRelays(own, lostRelays));
             if (objection.isEmpty()) {
-                return new DeclaredEnd(override(own, heard), best.lastSequence());
+                return new DeclaredEnd(override(own, heard, best.isBesideALeader()), best.lastSequence());
             }
             // An earlier answer may be from before a put-back.
             boolean settled = best.isComparedWithRelays() && !own.is(Flag.RELAYS_UNCHECKED) && answers >= heard.size();
@@ -111,10 +115,19 @@ public final class Overrides {
         }
     }
 
-    private Position override(Report own, List<Report> heard) throws IOException {
+    private Optional<String> silentRelays(Report own, Set<NodeConfig> lost) {
+        return relays.findingFor(own.last())
+                .map(finding -> finding.objectionToGoingWithout(lost))
+                .orElse(Optional.of("it has yet to ask the relays how far the stream went. Give the command again"));
+    }
+
+    private Position override(Report own, List<Report> heard, boolean besideALeader) throws IOException {
         // The guard answers nobody meanwhile, so no vote or report can show the override's effect without its mark.
         synchronized (guard) {
             Position end = guard.override(own, heard);
+            if (!besideALeader) {
+                guard.outrankLostDisks();
+            }
             continuity.onOverride();
             return end;
         }

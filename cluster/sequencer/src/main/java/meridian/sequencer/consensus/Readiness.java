@@ -1,6 +1,8 @@
 package meridian.sequencer.consensus;
 
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.RelayCheck;
@@ -26,6 +28,7 @@ public final class Readiness {
     private final Applier applier;
     private final Forks forks;
     private final RelayCheck relays;
+    private final Continuity continuity;
 
     Readiness(
             Node node,
@@ -37,7 +40,9 @@ public final class Readiness {
             Backlog backlog,
             Applier applier,
             Forks forks,
-            RelayCheck relays) {
+            RelayCheck relays,
+            Continuity continuity) {
+        this.continuity = continuity;
         this.node = node;
         this.raft = raft;
         this.guard = guard;
@@ -51,10 +56,10 @@ public final class Readiness {
     }
 
     public Optional<String> whyNotServing() {
-        String shortfall = relays.findingFor(raft.last())
-                .flatMap(RelayCheck.Finding::shortfall)
+        String shortfall = relays.findingFor(raft.last()).stream()
+                .flatMap(found -> Stream.concat(found.shortfall().stream(), found.silence().stream()))
                 .map(text -> "; " + text)
-                .orElse("");
+                .collect(Collectors.joining());
         // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
         Optional<String> doubt = forks.doubt();
         return whatItWaitsFor()
@@ -63,8 +68,9 @@ public final class Readiness {
                         .orElse(reason + shortfall));
     }
 
+    /** Until it is in the timeline, stopping the next member could begin another. */
     private Optional<String> whatItHasMissed() {
-        return backlog.isClearedAt(applier.appliedIndex())
+        return backlog.isClearedAt(applier.appliedIndex()) && continuity.isInTimeline()
                 ? Optional.empty()
                 : Optional.of("catching up with what was sequenced while it was away");
     }

@@ -2,6 +2,7 @@ package meridian.sequencer.numbering;
 
 import java.nio.ByteBuffer;
 import meridian.stream.block.Block;
+import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.Timelines;
 
 /** A copy of everything that {@link Numbering} remembers, which any thread may read. */
@@ -22,6 +23,10 @@ public record NumberingState(
     /** False if a row was changed behind the running hash's back. */
     public boolean isIntact() {
         return Table.hashOf(sessions) + Table.hashOf(submitters) == tableHash;
+    }
+
+    public HistoryEnd end() {
+        return new HistoryEnd(timelines, sequence);
     }
 
     public int encodedBytes() {

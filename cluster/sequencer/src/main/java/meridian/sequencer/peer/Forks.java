@@ -1,5 +1,6 @@
 package meridian.sequencer.peer;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -68,6 +69,20 @@ public final class Forks {
     /** Whether this member's history could lead to more than one of its peers'. */
     public boolean offerItSeveral() {
         return ids(Peer::hasAnotherHistory).isEmpty() && !atOddsWithEachOther().isEmpty();
+    }
+
+    /** Of this member's history and those that have not parted from it, the one with the most timelines. */
+    public HistoryEnd newest() {
+        HistoryEnd own = roll.history();
+        return Stream.concat(Stream.of(own), peers.stream().map(Peer::history).filter(theirs -> theirs.includes(own)))
+                .max(Comparator.comparingInt(
+                        history -> history.timelines().all().size()))
+                .orElseThrow();
+    }
+
+    /** The peers whose disks end in records that this member's history has given up. For the consensus thread only. */
+    public List<Integer> outdated() {
+        return ids(Peer::isOnAnOutdatedDisk);
     }
 
     /** Why nobody should say where history ends until the disks have been looked at. */

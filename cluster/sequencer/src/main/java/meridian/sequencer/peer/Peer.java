@@ -40,6 +40,10 @@ public final class Peer implements LinkHandler {
     private long life = Lives.NO_LIFE;
 
     private long ownLife;
+
+    /** The life in which the peer last greeted, if its disk ended in records that this member's history has given up. */
+    private long outdatedLife = Lives.NO_LIFE;
+
     private volatile HistoryEnd history = HistoryEnd.NONE;
     private volatile boolean hasAnotherHistory;
     private volatile boolean greeted;
@@ -83,6 +87,11 @@ public final class Peer implements LinkHandler {
     /** As of its last greeting. For any thread. */
     public HistoryEnd history() {
         return history;
+    }
+
+    /** Whether its present life is on a disk that ends in records which this member's history has given up. */
+    boolean isOnAnOutdatedDisk() {
+        return roll.isCurrent(id, outdatedLife);
     }
 
     private boolean joinsPresentLives() {
@@ -165,7 +174,10 @@ public final class Peer implements LinkHandler {
         history = HistoryEnd.decode(body, answer.as(new GreetedDecoder()).lastSequence());
         hasAnotherHistory = roll.history().forksFrom(history);
         greeted = true;
+        outdatedLife =
+                hasAnotherHistory && roll.history().timelines().hasGivenUp(history) ? theirs.of(id) : Lives.NO_LIFE;
         if (hasAnotherHistory()) {
+            roll.learn(Lives.UNKNOWN.with(id, outdatedLife));
             return; // Nothing more is said on this link, so it is given up as silent and dialled again.
         }
         life = theirs.of(id);

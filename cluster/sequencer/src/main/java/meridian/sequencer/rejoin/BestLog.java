@@ -38,7 +38,7 @@ public record BestLog(List<Report> heard, List<Report> recent) {
      * @param giveUpTo the last of the relays' records that the operator has agreed to lose, or 0
      */
     public Optional<String> objection(long giveUpTo, IntFunction<String> nodeNames) {
-        if (recent.stream().anyMatch(report -> report.is(Flag.LEADS))) {
+        if (isBesideALeader()) {
             return Optional.empty();
         }
         Report holder = holder();
@@ -66,6 +66,10 @@ public record BestLog(List<Report> heard, List<Report> recent) {
                 + (end.isPresent() ? ", and ends at record " + end.getAsLong() : "")
                 + ". Restore them with `meridian put-back " + name + "`. To lose them for good, add --give-up-to "
                 + relay.relaySequence());
+    }
+
+    public boolean isBesideALeader() {
+        return recent.stream().anyMatch(report -> report.is(Flag.LEADS));
     }
 
     private boolean isAnyBehindARelay() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.stream.block.HistoryEnd;
 
 /**
  * Keeps a member whose disk may be old or empty from breaking a promise that it has forgotten. Every start is suspect,
@@ -28,6 +29,8 @@ public final class RejoinGuard {
     private boolean trusted;
     private boolean overridden;
     private long floorTerm;
+    private long recoveryTerm;
+    private List<Integer> outdated = List.of();
     private Position floor = Position.NONE;
     private String waitingFor = "the first answers of its peers";
 
@@ -86,6 +89,17 @@ public final class RejoinGuard {
         trusted = false;
     }
 
+    /**
+     * What the greetings have shown.
+     *
+     * @param newest the history that leads furthest on from this member's
+     * @param outdatedPeers those whose disks end in records that its history has given up. They count as empty ones that have answered
+     */
+    public synchronized void onHistories(HistoryEnd newest, List<Integer> outdatedPeers) {
+        recoveryTerm = Position.beyond(newest).term();
+        outdated = outdatedPeers;
+    }
+
     /** @param peers the newest report of each peer that has answered since the last {@link #distrust} */
     public synchronized void consider(Report own, Collection<Report> peers) {
         onLogSeen(own.last());
@@ -103,10 +117,16 @@ public final class RejoinGuard {
                 .toList());
         Membership membership = best.membership();
         reports.removeIf(report -> report != own && !membership.contains(report.id()));
-        if (isConclusive(membership, reports)) {
+        if (isConclusive(membership, own, reports)) {
             // A later survey may lower the floor: the first can name a leader's entry that died unwritten with it.
             floor = surveyed && floor.isBefore(best.last()) ? floor : best.last();
-            floorTerm = surveyed ? floorTerm : highestTerm(reports);
+            if (!surveyed) {
+                floorTerm = highestTerm(reports);
+                if (ids(reports, report -> report.is(Flag.LEADS)).isEmpty()
+                        && Report.showARestore(membership, reports)) {
+                    outrankLostDisks();
+                }
+            }
             surveyed = true;
         } else if (!peers.isEmpty() && peers.stream().noneMatch(peer -> knows(peer, own))) {
             waitingFor = "its peers to find it at its address. If it has been replaced, stop it";
@@ -122,14 +142,29 @@ public final class RejoinGuard {
         }
     }
 
-    private boolean isConclusive(Membership membership, List<Report> reports) {
+    /** The next leader's term is to be later than any on a disk that history goes on without, in case that disk turns up. */
+    public synchronized void outrankLostDisks() {
+        floorTerm = Math.max(floorTerm, recoveryTerm);
+    }
+
+    private boolean isConclusive(Membership membership, Report own, List<Report> reports) {
         long term = highestTerm(reports);
-        boolean leaderHeard = reports.stream().anyMatch(report -> report.is(Flag.LEADS) && report.term() == term);
+        Optional<Report> leader = reports.stream()
+                .filter(report -> report.is(Flag.LEADS) && report.term() == term)
+                .findAny();
+        boolean leaderHeard = leader.isPresent();
+        // Until its survey ends its log does not grow, so whatever a leader has sent it is in that leader's report.
+        if (leaderHeard && !surveyed && leader.get().last().isBefore(own.last())) {
+            waitingFor =
+                    "an operator: its log has entries that the leader of their term never wrote, so it is not the venue's. Start it with an empty directory";
+            return false;
+        }
         if (leaderHeard && membership.meetsEveryMajority(ids(reports, report -> report.is(Flag.SURVEYED)))) {
             return true;
         }
         List<Integer> silent = new ArrayList<>(membership.everybody());
         silent.removeAll(ids(reports, report -> true));
+        silent.removeAll(outdated);
         if (!silent.isEmpty() || membership.voters().isEmpty()) {
             waitingFor = "sequencers " + silent + ": without them nobody can show that its disk is not an old one";
             return false;
@@ -153,6 +188,17 @@ public final class RejoinGuard {
                             ? "A new cluster begins with `meridian found`, and one that has traded must not: see"
                             : "See")
                     + " the runbook for lost disks";
+            return false;
+        }
+        // Old disks look sound. So unless members that have forgotten nothing vouch for the best log, every relay has
+        // to.
+        Position best = mostAdvanced(reports).last();
+        if (!leaderHeard
+                && !membership.meetsEveryMajority(ids(reports, report -> report.is(Flag.TRUSTED)))
+                && ids(reports, report -> report.last().equals(best) && report.hasHeardEveryRelay())
+                        .isEmpty()) {
+            waitingFor =
+                    "every relay to answer, since any one may hold records that the sequencers' disks have lost. See the runbook for a lost quorum";
             return false;
         }
         return true;

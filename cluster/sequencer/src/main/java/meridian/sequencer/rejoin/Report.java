@@ -2,6 +2,7 @@ package meridian.sequencer.rejoin;
 
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import meridian.protocol.links.ReportWantedEncoder;
@@ -85,11 +86,25 @@ public record Report(
         /** An operator has overridden its survey, and no leader has taken input since. */
         OVERRIDDEN,
         /** Its directory is a copy, which may be old, and it has applied no live leader's input on it. */
-        COPIED
+        COPIED,
+        /** A relay has not answered it, and so may hold records that its log would not give. */
+        RELAY_SILENT
     }
 
     public boolean is(Flag flag) {
         return flags.contains(flag);
+    }
+
+    boolean hasHeardEveryRelay() {
+        return !is(Flag.RELAYS_UNCHECKED) && !is(Flag.RELAY_SILENT);
+    }
+
+    /** Whether some majority may be on copies of its directories, for all that these members say. */
+    public static boolean showARestore(Membership members, List<Report> heard) {
+        return !members.meetsEveryMajority(heard.stream()
+                .filter(report -> !report.is(Flag.COPIED))
+                .map(Report::id)
+                .toList());
     }
 
     /** By its own log. */

@@ -22,8 +22,6 @@ import meridian.stream.block.Timelines;
  * @param index the checkpoint's place in the Raft log, which is beyond the end of every log at the site
  */
 public record Promotion(long timelineId, long lastSequence, long index) {
-    /** So many that no leader of the old site has a later term than the new site's first. */
-    private static final long TERMS_APART = 1_000_000_000L;
 
     /** That which the checkpoint stands for, if no record of its timeline is in the checkpoint yet. */
     static Optional<Promotion> in(Checkpoint checkpoint) {
@@ -71,7 +69,7 @@ public record Promotion(long timelineId, long lastSequence, long index) {
                     Timelines.nameOf(timelineId) + " is not the ID of a promotion's timeline");
         }
         return new Checkpoint(
-                new Position(state.timelines().promotions() * TERMS_APART, index),
+                new Position(state.timelines().promotions() * Position.TERMS_PER_PROMOTION, index),
                 Membership.of(site.nodes(NodeRole.SEQUENCER).stream()
                         .map(NodeConfig::id)
                         .toList()),

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
@@ -16,6 +17,7 @@ import meridian.operator.upgrade.QuorumChange;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -118,13 +120,26 @@ public final class SequencerCommands {
         }
     }
 
+    static final class LostRelays {
+        @Option(
+                names = "--lost",
+                split = ",",
+                paramLabel = "RELAY",
+                description = "Relays to go without, whatever their disks hold. Every other has to answer.")
+        private List<String> names = new ArrayList<>();
+
+        String joined() {
+            return String.join(",", names);
+        }
+    }
+
     @Command(
             name = "override",
             description = "Let a waiting sequencer rejoin although nobody can vouch for its disk.",
             footer = {
                 "",
                 "This can lose acknowledged orders. 'meridian status' says what the sequencer is waiting for.",
-                "It is refused while a relay holds records that 'meridian put-back' could restore."
+                "It is refused while a relay is silent, or holds records that 'meridian put-back' could restore."
             })
     public static final class OverrideGuard extends ClusterCommand {
         @Parameters(paramLabel = "SEQUENCER", description = "The one that waits.")
@@ -147,6 +162,9 @@ public final class SequencerCommands {
                 description = "Also lose the records up to this one that a relay holds, instead of putting them back.")
         private long giveUpTo;
 
+        @Mixin
+        private LostRelays lost;
+
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
@@ -156,10 +174,14 @@ public final class SequencerCommands {
                 throw new OperatorException(name + ": " + state
                         + ". An override can lose acknowledged orders; if you mean it, add --accept-data-loss");
             }
-            JsonNode result = cluster.action(
-                    cluster.node(name),
-                    "override",
-                    giveUpTo == 0 ? Map.of("reason", reason) : Map.of("reason", reason, "give_up_to", giveUpTo));
+            Map<String, Object> parameters = new TreeMap<>(Map.of("reason", reason));
+            if (giveUpTo != 0) {
+                parameters.put("give_up_to", giveUpTo);
+            }
+            if (!lost.joined().isEmpty()) {
+                parameters.put("lost", lost.joined());
+            }
+            JsonNode result = cluster.action(cluster.node(name), "override", parameters);
             out().printf(
                             "History is taken to end at %s: %s.%n",
                             result.path("last_record")
@@ -177,12 +199,8 @@ public final class SequencerCommands {
         @Parameters(paramLabel = "SEQUENCER", description = "The one with the best log.")
         private String name;
 
-        @Option(
-                names = "--lost",
-                split = ",",
-                paramLabel = "RELAY",
-                description = "Relays whose disks are gone. Every other has to answer.")
-        private List<String> lost = new ArrayList<>();
+        @Mixin
+        private LostRelays lost;
 
         @Option(names = "--reason", required = true, description = "For the audit trail.")
         private String reason;
@@ -190,8 +208,8 @@ public final class SequencerCommands {
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
-            JsonNode result = cluster.action(
-                    cluster.node(name), "put-back", Map.of("reason", reason, "lost", String.join(",", lost)));
+            JsonNode result =
+                    cluster.action(cluster.node(name), "put-back", Map.of("reason", reason, "lost", lost.joined()));
             out().printf(
                             "%s holds every record up to %d again.%n",
                             name, result.path("sequence").asLong());
