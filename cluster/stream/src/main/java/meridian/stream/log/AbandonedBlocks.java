@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
@@ -46,10 +47,13 @@ final class AbandonedBlocks {
 
     private static void keepCopy(Path segment, Path aside) throws IOException {
         Path copy = Files.createDirectories(aside).resolve(segment.getFileName());
-        try (OutputStream out =
-                SharedDisk.appendInBursts(Files.exists(copy) ? StreamArchive.freeNameAside(copy) : copy)) {
+        Path partial = aside.resolve("copy.partial");
+        Files.deleteIfExists(partial);
+        try (OutputStream out = SharedDisk.appendInBursts(partial)) {
             Files.copy(segment, out);
         }
+        Files.move(
+                partial, Files.exists(copy) ? StreamArchive.freeNameAside(copy) : copy, StandardCopyOption.ATOMIC_MOVE);
         for (Path directory :
                 List.of(aside, aside.getParent(), aside.getParent().getParent())) {
             SharedDisk.forceDirectory(directory);

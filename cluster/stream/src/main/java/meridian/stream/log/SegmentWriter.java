@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
 import meridian.stream.block.Block;
@@ -16,6 +17,7 @@ import meridian.stream.block.Timelines;
 final class SegmentWriter implements AutoCloseable {
     private final Path directory;
     private final StreamArchive archive;
+    private final Salvage salvage;
     private final long segmentBytes;
     private final NavigableSet<Long> firsts;
     private final SpareFiles spares;
@@ -25,8 +27,13 @@ final class SegmentWriter implements AutoCloseable {
     private long lastDigest;
     private long droppedBytes;
 
-    /** @param archive null if there is none */
-    SegmentWriter(Path directory, long segmentBytes, int mostSpares, StreamArchive archive) throws IOException {
+    /**
+     * @param archive null if there is none
+     * @param salvage null for a log whose blocks can be made again
+     */
+    SegmentWriter(Path directory, long segmentBytes, int mostSpares, StreamArchive archive, Salvage salvage)
+            throws IOException {
+        this.salvage = salvage;
         this.directory = Files.createDirectories(directory);
         this.archive = archive;
         this.segmentBytes = segmentBytes;
@@ -43,6 +50,9 @@ final class SegmentWriter implements AutoCloseable {
             if (newest != null && newest.firstSequence() - 1 <= sequence) {
                 reopen(newest, sequence);
                 return;
+            }
+            if (newest == null && salvagesBehind(0, firsts.last() - 1, sequence)) {
+                continue;
             }
             Path path = Segment.path(directory, firsts.pollLast());
             droppedBytes += Files.size(path);
@@ -66,9 +76,24 @@ final class SegmentWriter implements AutoCloseable {
             }
         }
         Path path = Segment.path(directory, segment.firstSequence());
-        droppedBytes += OpenSegment.unmarkedBytesAfter(path, keptBytes);
+        long badBytes = OpenSegment.unmarkedBytesAfter(path, keptBytes);
+        if (badBytes > 0 && salvagesBehind(keptBytes, lastSequence, upToSequence)) {
+            keepUpTo(upToSequence);
+            return;
+        }
+        droppedBytes += badBytes;
         file = OpenSegment.resume(path, keptBytes);
         SharedDisk.forceDirectory(directory);
+    }
+
+    /** Whether blocks from behind damage in the newest segment have become the newest. Not if the log is being cut back anyway. */
+    private boolean salvagesBehind(long soundBytes, long soundSequence, long upToSequence) throws IOException {
+        if (salvage == null || upToSequence != Long.MAX_VALUE) {
+            return false;
+        }
+        OptionalLong first = salvage.behind(Segment.path(directory, firsts.last()), soundBytes, soundSequence);
+        first.ifPresent(firsts::add);
+        return first.isPresent();
     }
 
     /** Retires every file. Oldest first, so that a crash on the way leaves no hole. */
@@ -112,6 +137,9 @@ final class SegmentWriter implements AutoCloseable {
 
     void write(ByteBuffer[] blocks, int length, long newLastSequence, long newLastDigest) throws IOException {
         file.append(blocks, length);
+        if (salvage != null) {
+            salvage.onWritten(newLastDigest);
+        }
         lastSequence = newLastSequence;
         lastDigest = newLastDigest;
         unforcedBytes += length;

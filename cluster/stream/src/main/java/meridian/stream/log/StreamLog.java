@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.platform.Node;
+import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
@@ -58,7 +59,13 @@ public final class StreamLog implements AutoCloseable {
     public static StreamLog open(Node node, BlockRing ring) {
         Path home = node.config().directory();
         Path archive = node.cluster().get(Setting.ARCHIVE_STREAM) == 1 ? home.resolve("stream-archive") : null;
-        return new StreamLog(directoryIn(home), segmentBytes(node), mostSpares(node), archive, ring, node.background());
+        Salvage salvage = node.config().has(NodeRole.RELAY) ? new Salvage(node) : null;
+        StreamLog log = new StreamLog(
+                directoryIn(home), segmentBytes(node), mostSpares(node), archive, ring, node.background(), salvage);
+        if (log.droppedBytes > 0) {
+            node.admin().event("stream_torn", log.lastSequence(), log.droppedBytes + " bad bytes dropped after it");
+        }
+        return log;
     }
 
     /** An empty log in {@code incoming/}, for blocks that nothing has proved yet. Nobody reads it, and it has no archive. */
@@ -112,6 +119,17 @@ public final class StreamLog implements AutoCloseable {
             Path archiveDirectory,
             BlockRing ring,
             Executor background) {
+        this(directory, segmentBytes, mostSpares, archiveDirectory, ring, background, null);
+    }
+
+    private StreamLog(
+            Path directory,
+            long segmentBytes,
+            int mostSpares,
+            Path archiveDirectory,
+            BlockRing ring,
+            Executor background,
+            Salvage salvage) {
         this.directory = directory;
         this.ring = ring;
         this.background = background;
@@ -119,7 +137,7 @@ public final class StreamLog implements AutoCloseable {
                 ? null
                 : new StreamArchive(archiveDirectory, directory.resolve("unarchived"), background);
         try {
-            files = new SegmentWriter(directory, segmentBytes, mostSpares, archive);
+            files = new SegmentWriter(directory, segmentBytes, mostSpares, archive, salvage);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the stream in " + directory, e);
         }

@@ -75,9 +75,6 @@ public final class StreamServer implements Duty {
                         "1 while old stream files wait because stream-archive will not take them",
                         () -> log.archiveTrouble().isPresent() ? 1 : 0);
         node.admin().fact("stream_archive_trouble", () -> log.archiveTrouble().orElse(""));
-        if (log.droppedBytes() > 0) {
-            node.admin().event("stream_torn", log.lastSequence(), log.droppedBytes() + " bad bytes dropped after it");
-        }
     }
 
     @Override

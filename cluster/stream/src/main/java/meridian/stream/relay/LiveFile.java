@@ -1,6 +1,7 @@
 package meridian.stream.relay;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,6 +14,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.Set;
 import meridian.platform.Miniature;
 import meridian.protocol.links.Confirmation;
 import meridian.stream.log.BlockRing;
@@ -55,27 +59,46 @@ final class LiveFile {
     /** Readers find it only after {@link #publish}. */
     static LiveFile create(Path relayDirectory, int ringBytes) throws IOException {
         Files.createDirectories(relayDirectory);
+        Optional<Path> predecessor = leftBehindIn(relayDirectory);
+        if (predecessor.isPresent()) {
+            LiveFileLock.deleteWith(predecessor.get());
+        }
         Files.deleteIfExists(relayDirectory.resolve(POINTER));
-        deleteOrphans(relayDirectory, ownerOf(relayDirectory));
+        deleteOrphans(relayDirectory);
         try {
-            deleteOrphans(SHARED_MEMORY, ownerOf(relayDirectory));
+            deleteOrphans(SHARED_MEMORY);
         } catch (IOException absent) {
             // Then the file will not go there either.
         }
         return createAnywhere(relayDirectory, RING + ringBytes);
     }
 
-    /**
-     * An empty file to take this one's place. It tidies up after nobody else: a relay in another PID namespace looks dead, and the
-     * two would delete each other's files for ever.
-     */
+    /** The file of a relay that was killed in this directory. A copy of a directory names the original's, which is not its own. */
+    static Optional<Path> leftBehindIn(Path relayDirectory) {
+        try {
+            return Optional.of(publishedBy(relayDirectory))
+                    .filter(file -> String.valueOf(file.getFileName())
+                            .matches(PREFIX + "\\d+-" + ownerOf(relayDirectory) + "-\\d+"))
+                    .filter(Files::exists)
+                    .filter(file -> Files.notExists(LiveFileLock.of(file))
+                            || LiveFileLock.deadOwnerOf(file).isPresent());
+        } catch (IOException | InvalidPathException none) {
+            return Optional.empty();
+        }
+    }
+
+    /** An empty file to take this one's place. */
     LiveFile successor(Path relayDirectory) throws IOException {
-        Files.deleteIfExists(path);
+        LiveFileLock.deleteWith(path);
         return createAnywhere(relayDirectory, memory.capacity());
     }
 
     /** Whether a replica that starts now would find it. */
     boolean isPublished(Path relayDirectory) {
+        return isPublished(path, relayDirectory);
+    }
+
+    private static boolean isPublished(Path path, Path relayDirectory) {
         try {
             return Files.exists(path) && publishedBy(relayDirectory).equals(path.toAbsolutePath());
         } catch (IOException | InvalidPathException lost) {
@@ -89,16 +112,21 @@ final class LiveFile {
 
     private static LiveFile createAnywhere(Path relayDirectory, int bytes) throws IOException {
         try {
-            return createIn(SHARED_MEMORY, ownerOf(relayDirectory), bytes);
+            return createIn(SHARED_MEMORY, relayDirectory, bytes);
         } catch (IOException absentOrFull) {
-            return createIn(relayDirectory, ownerOf(relayDirectory), bytes);
+            return createIn(relayDirectory, relayDirectory, bytes);
         }
     }
 
-    private static LiveFile createIn(Path directory, String owner, int bytes) throws IOException {
-        Path path =
-                Files.createTempFile(directory, PREFIX + ProcessHandle.current().pid() + "-" + owner + "-", "");
-        try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+    private static LiveFile createIn(Path directory, Path relayDirectory, int bytes) throws IOException {
+        Path path = LiveFileLock.claimName(
+                directory,
+                PREFIX + ProcessHandle.current().pid() + "-" + ownerOf(relayDirectory) + "-",
+                relayDirectory);
+        try (FileChannel file = FileChannel.open(
+                path,
+                Set.of(CREATE_NEW, READ, WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
             ByteBuffer zeros = ByteBuffer.allocate(64 << 10);
             while (file.position() < bytes) {
                 file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), bytes - file.position())));
@@ -108,23 +136,21 @@ final class LiveFile {
             live.header.putLong(0, FORMAT);
             return live;
         } catch (IOException e) {
-            Files.delete(path);
+            LiveFileLock.deleteWith(path);
             throw e;
         }
     }
 
-    /** A killed relay cannot tidy up, so the next to start does: after its own predecessor and any dead process. */
-    private static void deleteOrphans(Path directory, String owner) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, PREFIX + "*")) {
-            for (Path file : files) {
-                String[] name =
-                        file.getFileName().toString().substring(PREFIX.length()).split("-");
-                if (name.length == 3
-                        && name[0].matches("\\d{1,18}")
-                        && (name[1].equals(owner)
-                                || ProcessHandle.of(Long.parseLong(name[0])).isEmpty())) {
-                    // Another user's file stays.
-                    file.toFile().delete();
+    /** A killed relay's file is left for its successor to read. Once its directory no longer names it, any relay tidies it away. */
+    private static void deleteOrphans(Path directory) throws IOException {
+        try (DirectoryStream<Path> locks =
+                Files.newDirectoryStream(directory.toAbsolutePath(), PREFIX + "*" + LiveFileLock.SUFFIX)) {
+            for (Path lock : locks) {
+                Path file = LiveFileLock.liveFileOf(lock);
+                if (LiveFileLock.deadOwnerOf(file)
+                        .filter(owner -> !isPublished(file, Path.of(owner)))
+                        .isPresent()) {
+                    LiveFileLock.deleteWith(file);
                 }
             }
         }
@@ -138,8 +164,8 @@ final class LiveFile {
     }
 
     void withdraw(Path relayDirectory) throws IOException {
+        LiveFileLock.deleteWith(path);
         Files.deleteIfExists(relayDirectory.resolve(POINTER));
-        Files.deleteIfExists(path);
     }
 
     /** The file that a relay last published. */

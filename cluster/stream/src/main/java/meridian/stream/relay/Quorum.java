@@ -126,7 +126,7 @@ final class Quorum implements AutoCloseable {
 
     /** Decides who sends what. */
     void follow(long sequence, long stalledNanos, long nowNanos) {
-        voters.review();
+        voters.review(nowNanos);
         findLeader(nowNanos);
         boolean spareLeader = canSpareLeader(sequence, stalledNanos, nowNanos);
         int headersAlone = voters.majority() - 1;

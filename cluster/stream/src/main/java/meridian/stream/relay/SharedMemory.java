@@ -1,12 +1,14 @@
 package meridian.stream.relay;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.protocol.links.Confirmation;
 import meridian.stream.StreamTail.AttestationHandler;
+import meridian.stream.block.Block;
 import meridian.stream.log.BlockRing;
 import meridian.stream.log.StreamLog;
 
@@ -30,9 +32,31 @@ final class SharedMemory implements AttestationHandler {
     SharedMemory(Node node) throws IOException {
         this.node = node;
         directory = node.config().directory();
+        LiveFile.leftBehindIn(directory).ifPresent(this::writeOut);
         live = LiveFile.create(directory, StreamLog.ringBytes(node));
         attestations = Attestations.writer(live);
         lookedNanos = node.clock().nanoTime();
+    }
+
+    /** Replicas may have read blocks that a killed relay had not yet written, and clients may have heard of them. */
+    private void writeOut(Path leftBehind) {
+        LiveFile old;
+        try {
+            old = LiveFile.openForReading(leftBehind);
+        } catch (IOException | IllegalArgumentException unreadable) {
+            return;
+        }
+        try (StreamLog log = StreamLog.open(node, new BlockRing(ByteBuffer.allocateDirect(BlockRing.bytesFor(0))))) {
+            Block block = new Block();
+            // An operator who has emptied the stream does not want it back.
+            while (log.lastSequence() > 0
+                    && old.ring().read(log.lastSequence() + 1, block)
+                    && block.previousDigest() == log.lastDigest()) {
+                log.appendUnproven(block);
+            }
+        } finally {
+            old.unmap();
+        }
     }
 
     BlockRing ring() {

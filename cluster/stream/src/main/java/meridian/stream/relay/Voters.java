@@ -3,6 +3,7 @@ package meridian.stream.relay;
 import java.util.Arrays;
 import java.util.List;
 import meridian.platform.NodeConfig;
+import meridian.stream.block.Timelines;
 import meridian.stream.net.Source;
 
 /**
@@ -16,8 +17,7 @@ final class Voters {
     private final boolean[] listed;
     private int[] ids = {};
     private long adoptedAtIndex = Long.MIN_VALUE;
-    /** A promoted site numbers its entries afresh, and all of them are later than the old site's. */
-    private int adoptedPromotions;
+    private Timelines adoptedIn = Timelines.NONE;
 
     /** @param sources one for each sequencer, in the same order */
     Voters(List<NodeConfig> sequencers, Source[] sources) {
@@ -26,30 +26,41 @@ final class Voters {
         this.listed = new boolean[sources.length];
     }
 
-    void review() {
+    void review(long nowNanos) {
         for (Source source : sources) {
             long index = source.appliedIndex();
-            int promotions = source.timelines().promotions();
-            boolean isLater = promotions == adoptedPromotions ? index > adoptedAtIndex : promotions > adoptedPromotions;
-            if (isLater && reports(source.voters(), promotions, index) >= majorityOf(source.voters())) {
-                adoptedPromotions = promotions;
+            if (isLater(source.timelines(), index, nowNanos)
+                    && isReported(source.voters(), source.timelines(), index, nowNanos)) {
+                adoptedIn = source.timelines();
                 adopt(source.voters(), index);
             }
         }
     }
 
-    /** How many of those on the list report it, at the entry or later. */
-    private int reports(int[] list, int promotions, long index) {
+    /** Entries can be compared only within a timeline, since the next may go on from an old log or from another site's. */
+    private boolean isLater(Timelines table, long index, long nowNanos) {
+        if (table.promotions() != adoptedIn.promotions()) {
+            return table.promotions() > adoptedIn.promotions();
+        } else if (table.currentId() == adoptedIn.currentId()) {
+            return index > adoptedAtIndex;
+        }
+        return !adoptedIn.continues(table)
+                && (index > adoptedAtIndex || !isReported(ids, adoptedIn, adoptedAtIndex, nowNanos));
+    }
+
+    /** Whether a majority of those on the list report it now, in that timeline, at the entry or later. */
+    private boolean isReported(int[] list, Timelines table, long index, long nowNanos) {
         int count = 0;
         for (int i = 0; i < sources.length; i++) {
             if (isOn(list, i)
-                    && sources[i].timelines().promotions() == promotions
+                    && sources[i].isAlive(nowNanos)
+                    && sources[i].timelines().currentId() == table.currentId()
                     && sources[i].appliedIndex() >= index
                     && Arrays.equals(sources[i].voters(), list)) {
                 count++;
             }
         }
-        return count;
+        return count >= majorityOf(list);
     }
 
     private void adopt(int[] list, long index) {
