@@ -39,7 +39,7 @@ public final class Roles {
         if (!role.isReplica() || node.config().has(NodeRole.SNAPSHOTTER)) {
             node.diskRoom().await();
         }
-        if (!role.isReplica()) {
+        if (role == NodeRole.RELAY) {
             DiskReporter.start(node);
         }
         switch (role) {

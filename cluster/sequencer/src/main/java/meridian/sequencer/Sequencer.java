@@ -21,6 +21,7 @@ import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.rejoin.BootMemory;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.standby.Supersession;
+import meridian.stream.ingress.DiskReporter;
 import meridian.stream.log.StreamLog;
 
 /**
@@ -45,7 +46,7 @@ public final class Sequencer {
         start(node, newCluster, memory, false);
     }
 
-    /** The same, for a member that dies with its process. */
+    /** The same, for a member that dies with its process, and reports on its disk. */
     public static void startAsProcess(Node node, boolean newCluster) throws IOException {
         start(node, newCluster, BootMemory.in(Path.of("/dev/shm"), node), true);
     }
@@ -82,6 +83,9 @@ public final class Sequencer {
         Consensus consensus = new Consensus(node, consensusNetwork, peers, raft, guard, applier, fingerprints);
         new Controls(node, raft, consensus, applier).register();
 
+        if (ownsProcess) {
+            DiskReporter.start(node, consensus.readiness()::voters);
+        }
         raft.start();
         node.run("stream", streamNetwork, applier);
         node.run("consensus", consensusNetwork, consensus);

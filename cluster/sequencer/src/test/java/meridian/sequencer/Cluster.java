@@ -103,6 +103,13 @@ final class Cluster implements AutoCloseable {
         Sequencer.start(node, newCluster, memory == null ? BootMemory.none() : BootMemory.in(memory, node));
     }
 
+    /** With its reports on its disk. */
+    void startAsProcess(String name) throws IOException {
+        LiveNode node = LiveNode.embedded(fileWithout(unusedRelays()), name);
+        running.put(name, node);
+        Sequencer.startAsProcess(node, false);
+    }
+
     /** A lone relay is a part of the venue only from when a test first starts it. */
     private List<String> unusedRelays() {
         List<NodeConfig> relays = config.nodes(NodeRole.RELAY);

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A majority of Raft logs with something wrong. The venue must go on if nothing is lost, and wait if anything may be. */
 @Timeout(180)
@@ -81,10 +82,7 @@ class DamagedLogTest {
             List<String> holders = new ArrayList<>(cluster.names());
             holders.forEach(cluster::crash);
             holders.remove(damaged);
-            Path home = cluster.directory(damaged);
-            FileUtils.deleteFully(StreamLog.directoryIn(home));
-            Files.delete(home.resolve("raft-synced"));
-            inflict(Damage.A_SHORTER_FILE, home);
+            hideDamageIn(cluster.directory(damaged));
 
             cluster.start(damaged);
             cluster.start(laggard);
@@ -96,6 +94,36 @@ class DamagedLogTest {
             assertThat(cluster.status(damaged).get("events").toString()).doesNotContain("damage");
             cluster.stopAndCheckStreams();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X4: nothing is left to tell the damage from torn writes",
+            withExceptions = AssertionError.class)
+    void suchDamageOnEveryHolderIsNoticed() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            List<String> members = cluster.names();
+            cluster.crash(cluster.followers().get(0));
+            cluster.trade(500);
+            for (String holder : cluster.names()) {
+                cluster.crash(holder);
+                hideDamageIn(cluster.directory(holder));
+            }
+
+            cluster.startAll(members);
+
+            cluster.await(
+                    "a verdict",
+                    () -> !cluster.leaders().isEmpty()
+                            || cluster.whyNotReady(members.get(0)).contains("an operator"));
+            assertThat(cluster.leaders()).isEmpty();
+        }
+    }
+
+    private static void hideDamageIn(Path home) throws Exception {
+        FileUtils.deleteFully(StreamLog.directoryIn(home));
+        Files.delete(home.resolve("raft-synced"));
+        inflict(Damage.A_SHORTER_FILE, home);
     }
 
     /** After a failed fsync the file reads back well until the power goes. Here a second name reaches it then. */

@@ -66,6 +66,10 @@ public final class DataFormat {
                 throw new ConfigException(directory + " is in data format '" + format
                         + "': the venue needs cluster version " + version + ", which is final, so run a newer release");
             }
+        } else if (ClusterId.ownerOf(directory).isPresent()) {
+            throw new ConfigException(
+                    directory + " has lost its '" + MARKER
+                            + "' file. Copy that of another node of the cluster, or move the directory away and start the node empty");
         } else if (Files.isDirectory(directory)) {
             Optional<String> data = anyData(directory);
             if (data.isPresent()) {

@@ -58,6 +58,7 @@ public final class Consensus implements Duty {
     private final Audit audit;
     private final LeaderWatch watch;
     private final LinkWatch links;
+    private final PartialCut cut;
     private final Leadership leadership;
     private final Continuity continuity;
     private final Timekeeper time;
@@ -100,13 +101,14 @@ public final class Consensus implements Duty {
         audit = new Audit(node.config().id(), fingerprints);
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
+        cut = new PartialCut(node.config().id(), surveyedNanos);
         time = new Timekeeper(node);
         continuity = new Continuity(
                 node.cluster().id(),
                 node.site().firstWitnesses().stream().map(NodeConfig::id).toList(),
                 node.config().directory(),
                 node.background());
-        leadership = new Leadership(node, peers, raft, guard, survey, links, continuity, time.venueClock());
+        leadership = new Leadership(node, peers, raft, guard, survey, links, cut, continuity, time.venueClock());
         relays = new RelayCheck(node, network, applier);
         standby = new Standby(node, raft, guard, applier);
         supersession = new Supersession(node, raft, applier);
@@ -130,7 +132,10 @@ public final class Consensus implements Duty {
                 time.venueClock(),
                 node::finalVersion,
                 node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
-        network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
+        network.listen(
+                node.config().serviceAddress(),
+                Wire.PEER,
+                new InputRights(node, intake, () -> raft.membership().voters().size()));
         peers.handle(ReportWantedDecoder.TEMPLATE_ID, this::onSurvey);
     }
 
@@ -189,7 +194,8 @@ public final class Consensus implements Duty {
             time.review(
                     survey.since(openedNanos),
                     ratis.membership().voters(),
-                    raft.stampAtOpening().orLater(applier.stamp()));
+                    raft.stampAtOpening().orLater(applier.stamp()),
+                    ratis.leads());
             HistoryEnd newest = peers.forks().newest();
             guard.onHistories(newest, peers.forks().outdated());
             relays.review(ratis, isStartingAgain(nowNanos), newest.timelines(), nowNanos);
@@ -208,6 +214,7 @@ public final class Consensus implements Duty {
             watch.logIfOverdue(own, survey::reportsSince, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
             links.review(own.is(Flag.LEADS), own.membership(), nowNanos);
+            cut.review(own.membership().voters(), leadership.inTouch(), nowNanos);
             if (own.is(Flag.LEADS)) {
                 reviewLeadership(ratis, nowNanos);
             }
@@ -288,6 +295,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());
         set(flags, Flag.BETTER_REACHED, betterReached);
         set(flags, Flag.WELL_LINKED, links.isWellLinked(ratis.membership(), clock.nanoTime()));
+        set(flags, Flag.HEARS_ALL, cut.hearsAll());
         set(flags, Flag.LED_SLOWLY, links.ledSlowly(clock.nanoTime()));
         set(flags, Flag.DISK_STUCK, raft.isDiskStuck());
         set(flags, Flag.TIME_AGREED, time.venueClock().basis() == VenueClock.Basis.AGREEMENT);

@@ -43,6 +43,7 @@ public final class Leadership implements ReplicatedLog {
     private final RejoinGuard guard;
     private final Survey survey;
     private final LinkWatch links;
+    private final PartialCut cut;
     private final VenueClock venueClock;
     private final Continuity continuity;
     private final MemberChanges members;
@@ -63,6 +64,7 @@ public final class Leadership implements ReplicatedLog {
             RejoinGuard guard,
             Survey survey,
             LinkWatch links,
+            PartialCut cut,
             Continuity continuity,
             VenueClock venueClock) {
         this.continuity = continuity;
@@ -73,6 +75,7 @@ public final class Leadership implements ReplicatedLog {
         this.guard = guard;
         this.survey = survey;
         this.links = links;
+        this.cut = cut;
         members = new MemberChanges(node, raft, this);
         steppedAsideNanos = node.clock().nanoTime() - STEP_ASIDE_PAUSE_NANOS;
     }
@@ -159,9 +162,17 @@ public final class Leadership implements ReplicatedLog {
         List<Report> betterReached = successors.stream()
                 .filter(peer -> peer.is(Flag.BETTER_REACHED) && peer.reach() > reach)
                 .toList();
+        // One that fewer submitters reach would have to hand the lead back.
+        List<Report> hearingAll = successors.stream()
+                .filter(peer -> cut.missesOne() && peer.is(Flag.HEARS_ALL) && peer.reach() >= reach)
+                .toList();
         Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE
                 ? Optional.of("its disk is slow")
-                : unfit.or(() -> whyOutOfReach(betterReached, nowNanos)).or(() -> whyTooSlow(successors));
+                : unfit.or(() -> whyOutOfReach(betterReached, nowNanos))
+                        .or(() -> whyTooSlow(successors))
+                        .or(() -> hearingAll.stream()
+                                .findAny()
+                                .map(peer -> "it is cut off from a voter that another member reaches"));
         if (reason.isPresent()
                 && (leadingTerm() != NOT_LEADING || (slowDiskScore >= SLOW_DISK_SCORE && !handingOver.get()))
                 && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
@@ -172,7 +183,7 @@ public final class Leadership implements ReplicatedLog {
                 links.onHandover();
             }
             Report successor = betterReached.isEmpty()
-                    ? Collections.max(successors, FITNESS)
+                    ? Collections.max(hearingAll.isEmpty() ? successors : hearingAll, FITNESS)
                     : Collections.max(
                             betterReached,
                             Comparator.comparingLong(Report::reach).thenComparing(FITNESS));

@@ -1,5 +1,6 @@
 package meridian.sequencer.consensus;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,15 +76,27 @@ public final class Readiness {
                 : Optional.of("catching up with what was sequenced while it was away");
     }
 
+    /** By the leader's word if it is heard, since a member may never be sent its own removal. */
+    public List<Integer> voters() {
+        return leadingPeer(raft.term())
+                .map(Report::membership)
+                .orElseGet(raft::membership)
+                .voters();
+    }
+
+    private Optional<Report> leadingPeer(long term) {
+        return survey.reportsSince(node.clock().nanoTime() - Consensus.FRESH_NANOS).stream()
+                .filter(peer -> peer.is(Flag.LEADS) && peer.term() >= term)
+                .findFirst();
+    }
+
     private Optional<String> whatItWaitsFor() {
         RatisServer ratis = raft.server();
         if (ratis == null) {
             return Optional.of("opening its Raft log");
         }
         int self = node.config().id();
-        Optional<Report> leader = survey.reportsSince(node.clock().nanoTime() - Consensus.FRESH_NANOS).stream()
-                .filter(peer -> peer.is(Flag.LEADS) && peer.term() >= ratis.term())
-                .findFirst();
+        Optional<Report> leader = leadingPeer(ratis.term());
         if (leader.isPresent() && !leader.get().membership().contains(self)) {
             return Optional.of("not a member: the leader's `members` action adds it");
         }

@@ -1,6 +1,7 @@
 package meridian.sequencer.consensus;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
 import meridian.platform.Node;
@@ -35,7 +36,7 @@ public final class Timekeeper {
      * @param answers since the log was opened. An offset does not age
      * @param stamp the latest known to be in the log
      */
-    void review(List<Survey.Heard> answers, List<Integer> voters, Stamp stamp) {
+    void review(List<Survey.Heard> answers, List<Integer> voters, Stamp stamp, boolean leads) {
         long nowNanos = clock.nanoTime();
         List<Survey.Heard> usable = answers.stream()
                 .filter(heard -> heard.answeredNanos() - heard.askedNanos() <= SLOWEST_ANSWER_NANOS)
@@ -43,6 +44,9 @@ public final class Timekeeper {
                 .toList();
         usable.forEach(heard -> venueClock.onPeer(
                 heard.report().venueNanos() - heard.answeredNanos(), basisOf(heard.report()), nowNanos));
+        if (!leads) {
+            keepWith(usable, voters.size(), nowNanos);
+        }
         if (stamp.timeNanos() > 0) {
             venueClock.onStamped(stamp.timeNanos(), stamp.leadNanos(), nowNanos);
         }
@@ -56,6 +60,18 @@ public final class Timekeeper {
                     nowNanos);
         }
         announceRefusal();
+    }
+
+    /** Goes by the latest of the peers' venue times, if they make a majority with this member. */
+    private void keepWith(List<Survey.Heard> answers, int voters, long nowNanos) {
+        LongSummaryStatistics offsets = answers.stream()
+                .filter(heard ->
+                        heard.report().is(Flag.TIME_AGREED) && nowNanos - heard.askedNanos() <= SLOWEST_ANSWER_NANOS)
+                .mapToLong(heard -> heard.report().venueNanos() - heard.askedNanos())
+                .summaryStatistics();
+        if (offsets.getCount() >= Math.max(1, voters / 2)) {
+            venueClock.notFarBeyond(offsets.getMax(), nowNanos);
+        }
     }
 
     private void announceRefusal() {

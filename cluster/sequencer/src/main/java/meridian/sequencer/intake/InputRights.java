@@ -1,6 +1,7 @@
 package meridian.sequencer.intake;
 
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -43,6 +44,7 @@ public final class InputRights implements LinkHandler {
 
     private final Node node;
     private final LinkHandler intake;
+    private final IntSupplier voters;
     private final LinkMessages messages = new LinkMessages();
     private final UnsafeBuffer checkedFrame = new UnsafeBuffer(new byte[Batch.IN_FRAME + Batch.MAX_BYTES]);
     private final UnsafeBuffer copy = new UnsafeBuffer(checkedFrame, Batch.IN_FRAME, Batch.MAX_BYTES);
@@ -52,7 +54,8 @@ public final class InputRights implements LinkHandler {
     private final ProvenLoginDecoder proven = new ProvenLoginDecoder();
     private long nextReportNanos;
 
-    public InputRights(Node node, LinkHandler intake) {
+    public InputRights(Node node, LinkHandler intake, IntSupplier voters) {
+        this.voters = voters;
         this.node = node;
         this.intake = intake;
         nextReportNanos = node.clock().nanoTime();
@@ -177,7 +180,7 @@ public final class InputRights implements LinkHandler {
             return false;
         }
         int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
-        DiskReporter.describe(writer, node.cluster(), new DiskReportEncoder().wrap(copy, block));
+        DiskReporter.describe(writer, node.cluster(), voters.getAsInt(), new DiskReportEncoder().wrap(copy, block));
         return true;
     }
 

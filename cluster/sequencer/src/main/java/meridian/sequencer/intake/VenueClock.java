@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * The time that a leader stamps: its monotonic clock, set by a majority of the members' wall clocks. One wild clock is
  * outvoted; with no majority, time runs on. Every member keeps one, ready to lead.
  *
- * <p>It never steps back. While it is ahead of the clocks it runs a little slow, and each entry records that <em>lead</em> for a cold
+ * <p>A leader's never steps back. While it is ahead of the clocks it runs a little slow, and each entry records that <em>lead</em> for a cold
  * start. A shared time server can mislead a majority, so a long step forward is not taken until an operator accepts it.
  *
  * <p>A clock is given as its <em>offset</em>: its time less this member's monotonic time. Any thread may call.
@@ -84,6 +84,16 @@ public final class VenueClock {
     public synchronized void onPeer(long venueOffsetNanos, Basis peerBasis, long nowNanos) {
         if (basis != Basis.AGREEMENT && peerBasis != Basis.OWN_CLOCK) {
             notBefore(venueOffsetNanos, peerBasis, nowNanos);
+        }
+    }
+
+    /**
+     * For a member that does not lead: its peers' venue times are no later than this. A time service that slews the wall clock speeds up
+     * the monotonic one too. Nothing has been stamped with what was gained, so it is given back at once.
+     */
+    public synchronized void notFarBeyond(long peersOffsetNanos, long nowNanos) {
+        if (basis == Basis.AGREEMENT && course.offsetAt(nowNanos) - peersOffsetNanos > TOLERANCE_NANOS) {
+            course = Course.steady(peersOffsetNanos);
         }
     }
 

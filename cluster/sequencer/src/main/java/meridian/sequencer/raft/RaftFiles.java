@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
+import meridian.platform.config.ConfigException;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -40,6 +41,13 @@ final class RaftFiles {
         spent = nodeDirectory.resolve("raft-spent");
         spares = new SpareFiles(nodeDirectory.resolve("raft-spare"), MOST_SPARES);
         lostMark = nodeDirectory.resolve("raft-lost");
+        // Ratis's messages name the group too, so no member could go on alone with the one that it finds.
+        if (Files.notExists(current.getParent())
+                && list(root).stream().anyMatch(group -> Files.isDirectory(group.resolve("current")))) {
+            throw new ConfigException("the Raft log in " + root + " was written under another name than '"
+                    + node.cluster().name()
+                    + "'. A cluster's name cannot be changed, so put the old one back in the cluster file");
+        }
     }
 
     private static RaftGroupId groupIdOf(ClusterConfig cluster) {

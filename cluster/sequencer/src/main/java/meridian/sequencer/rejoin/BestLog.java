@@ -43,6 +43,12 @@ public record BestLog(List<Report> heard, List<Report> recent) {
         }
         Report holder = holder();
         String name = nodeNames.apply(holder.id());
+        if (!holder.last().equals(Position.NONE)
+                && heard.stream().noneMatch(report -> report.last().equals(holder.last()) && report.isVoter())) {
+            return Optional.of(
+                    name
+                            + " has the best log, but is no voter, so no leader could bring that log. If `meridian put-back` is refused too, start it with an empty directory, and put back what the relays hold");
+        }
         OptionalLong end = lastSequence();
         Optional<StreamEnds> beyond = recent.stream()
                 .filter(report -> report.is(Flag.RELAY_AHEAD))

@@ -88,7 +88,9 @@ public record Report(
         /** Its directory is a copy, which may be old, and it has applied no live leader's input on it. */
         COPIED,
         /** A relay has not answered it, and so may hold records that its log would not give. */
-        RELAY_SILENT
+        RELAY_SILENT,
+        /** It has been in touch with every voter for some seconds. */
+        HEARS_ALL
     }
 
     public boolean is(Flag flag) {

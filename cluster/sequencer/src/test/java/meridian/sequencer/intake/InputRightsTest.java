@@ -42,7 +42,7 @@ class InputRightsTest implements LinkHandler {
         messages.begin(new PresentEncoder(), everyRole, 0).roles(-1);
 
         try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1")) {
-            new InputRights(node, this).onFrame(link, everyRole, 0, everyRole.capacity());
+            new InputRights(node, this, () -> 1).onFrame(link, everyRole, 0, everyRole.capacity());
         }
 
         assertThat(presentAs).isEqualTo(1 << NodeRole.RELAY.ordinal());
@@ -73,7 +73,7 @@ class InputRightsTest implements LinkHandler {
         frame.putBytes(Batch.IN_FRAME, batch.bytes(), 0, batch.length());
 
         try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1")) {
-            new InputRights(node, this).onFrame(linkFrom(frontEnd), frame, 0, frame.capacity());
+            new InputRights(node, this, () -> 1).onFrame(linkFrom(frontEnd), frame, 0, frame.capacity());
         }
 
         assertThat(passedOn).isEqualTo(SubmitEncoder.TEMPLATE_ID);

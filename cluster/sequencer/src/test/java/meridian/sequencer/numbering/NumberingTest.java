@@ -24,6 +24,7 @@ import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NumberingTest {
     private static final int ALICE = 7;
@@ -213,6 +214,19 @@ class NumberingTest {
                         block.buffer(), Block.HEADER_BYTES + Block.RECORD_HEADER_BYTES, new MessageHeaderDecoder());
         return block.firstSequence() + ": " + started.timelineId() + " after " + started.parentId() + ", "
                 + started.cause() + " in " + started.clusterId();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X10: blocks do not say from which batches they came",
+            withExceptions = AssertionError.class)
+    void aNodesMessageThatWasPutBackIsNotNumberedAgain() {
+        Batch resent = batch(1, 1, new Input(RecordKind.SERVICE, 5, 0, 0));
+        apply(false, 0, resent);
+        numbering = new Numbering(NumberingState.EMPTY);
+        numbering.adopt(block);
+
+        assertThat(apply(false, 0, resent)).isEmpty();
     }
 
     private static Input login(int replacedEpoch) {

@@ -53,6 +53,13 @@ class BestLogTest {
         assertThat(best.objection(0, id -> "node-" + id).orElseThrow()).contains("up to 137");
     }
 
+    @Test
+    void historyCannotEndWithTheLogOfASequencerThatWasRemoved() {
+        Report removed = report(4, new Position(3, 41), new StreamEnds(101, 0, 0));
+
+        assertThat(objection(0, SURVIVOR, removed).orElseThrow()).contains("node-4 has the best log, but is no voter");
+    }
+
     private static Optional<String> objection(long giveUpTo, Report... reports) {
         return new BestLog(List.of(reports), List.of(reports)).objection(giveUpTo, id -> "node-" + id);
     }

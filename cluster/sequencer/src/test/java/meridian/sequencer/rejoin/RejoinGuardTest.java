@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import meridian.sequencer.peer.Lives;
+import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +31,25 @@ class RejoinGuardTest {
 
         assertThat(guard.isSurveyed()).isFalse();
         assertThat(guard.whyNotTrusted().orElseThrow()).contains("[3]");
+    }
+
+    @Test
+    void aLogThatRunsBeyondThatOfItsTermsLeaderIsNotTrusted() {
+        guard.consider(report(1, 4, 500), List.of(report(2, 4, 90, SURVEYED, LEADS), report(3, 4, 90, SURVEYED)));
+
+        assertThat(guard.isSurveyed()).isFalse();
+        assertThat(guard.whyNotTrusted().orElseThrow()).contains("is not the venue's");
+    }
+
+    @Test
+    void copiesVoteOnlyInTermsBeyondThoseOfTheirOriginals() {
+        guard.onHistories(new HistoryEnd(Timelines.NONE.then(7, 1, 0), 50), List.of());
+
+        guard.consider(
+                report(1, 4, 90, Report.Flag.COPIED), List.of(report(2, 4, 90, Report.Flag.COPIED), report(3, 4, 90)));
+
+        assertThat(guard.isTrusted()).isTrue();
+        assertThat(guard.mayVote(10_000, new Position(4, 90))).isFalse();
     }
 
     @Test

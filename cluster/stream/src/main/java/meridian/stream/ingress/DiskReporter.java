@@ -1,6 +1,8 @@
 package meridian.stream.ingress;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -22,6 +24,7 @@ public final class DiskReporter implements Duty {
     private static final int MESSAGE_BYTES = Envelope.HEADER_BYTES + DiskReportEncoder.BLOCK_LENGTH;
 
     private final Node node;
+    private final Supplier<List<Integer>> voters;
     private final Ingress ingress;
     private final DiskMarks marks;
     private final Ballast ballast;
@@ -33,28 +36,39 @@ public final class DiskReporter implements Duty {
     private volatile boolean unreported;
     private volatile DiskLevel level = DiskLevel.Ample;
 
-    private DiskReporter(Node node, Network network) {
+    private DiskReporter(Node node, Network network, Supplier<List<Integer>> voters) {
+        this.voters = voters;
         this.node = node;
         ingress = SequencerClient.patient(node, network);
         marks = DiskMarks.of(node);
         ballast = new Ballast(node, marks);
         dueNanos = node.clock().nanoTime();
-        describe(node.config(), node.cluster(), report);
+
         node.admin()
                 .gauge("disk_level", "1 while this node reports its disk as low, and 2 as full", () -> level.value());
         node.admin().gauge("disk_low_bytes", "The room below which its disk is low", marks::lowBytes);
     }
 
+    /** For a node that takes all the sequencers of its site for voters. A relay's report does not depend on them. */
     public static void start(Node node) {
-        Network network = node.newNetwork();
-        node.run("disk", network, new DiskReporter(node, network));
+        List<Integer> all = node.site().nodes(NodeRole.SEQUENCER).stream()
+                .map(NodeConfig::id)
+                .toList();
+        start(node, () -> all);
     }
 
-    /** Fills in what follows from the cluster file. The venue needs a majority of its sequencers, and half of its relays. */
-    public static void describe(NodeConfig writer, ClusterConfig cluster, DiskReportEncoder report) {
+    /** @param voters their IDs, for any thread */
+    public static void start(Node node, Supplier<List<Integer>> voters) {
+        Network network = node.newNetwork();
+        node.run("disk", network, new DiskReporter(node, network, voters));
+    }
+
+    /** Fills in how many of the writer's kind the venue needs: a majority of the voters, or half of the relays. */
+    public static void describe(NodeConfig writer, ClusterConfig cluster, int voters, DiskReportEncoder report) {
         boolean sequencer = writer.has(NodeRole.SEQUENCER);
-        int alike = cluster.site(writer.site()).nodes(writer.role()).size();
-        report.sequencer(sequencer ? Flag.Yes : Flag.No).quorum((short) (sequencer ? alike / 2 + 1 : (alike + 1) / 2));
+        int relays = cluster.site(writer.site()).nodes(NodeRole.RELAY).size();
+        report.sequencer(sequencer ? Flag.Yes : Flag.No)
+                .quorum((short) (sequencer ? voters / 2 + 1 : (relays + 1) / 2));
     }
 
     @Override
@@ -67,8 +81,7 @@ public final class DiskReporter implements Duty {
         // One at a time, so that an outage piles up none. A standby's disks must not stop the venue.
         if (unreported && !node.standsBy() && ingress.available() && ingress.pendingBytes() == 0) {
             unreported = false;
-            report.level(level);
-            ingress.service(message, 0, MESSAGE_BYTES);
+            report();
         }
         return ingress.poll(nowNanos);
     }
@@ -81,6 +94,15 @@ public final class DiskReporter implements Duty {
     @Override
     public void close() {
         ingress.close();
+    }
+
+    /** The room of a sequencer that does not vote is of no use to the venue. */
+    private void report() {
+        List<Integer> ids = voters.get();
+        if (!node.config().has(NodeRole.SEQUENCER) || ids.contains(node.config().id())) {
+            describe(node.config(), node.cluster(), ids.size(), report.level(level));
+            ingress.service(message, 0, MESSAGE_BYTES);
+        }
     }
 
     private void measure() {
