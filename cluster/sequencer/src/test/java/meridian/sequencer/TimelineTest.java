@@ -190,8 +190,10 @@ class TimelineTest {
             restoreWithoutALongerRelay(cluster, backUpInThePresentTimeline(cluster));
             String best = cluster.leader();
             cluster.followers().forEach(cluster::crash);
-            cluster.names().forEach(cluster::crash);
-            Files.delete(cluster.directory(best).resolve("timelines"));
+            // It logs ticks until then, so its log is the best.
+cluster.await("it to step down", () -> cluster.gauge(best, "leader") == 0);
+cluster.crash(best);
+Files.delete(cluster.directory(best).resolve("timelines"));
             FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory(best)));
 
             try (LiveNode relay = cluster.startRelay("relay-1")) {
