@@ -46,22 +46,19 @@ public record Manifest(
         sequencers = sequencers == null ? List.of() : sequencers; // Release 0.3.0 wrote none.
     }
 
-    /** Empty if it is missing or damaged. It also counts parts of the stream that were stored just before a crash. */
+    /** As {@link Contents} has it. */
     public static Optional<Manifest> in(Place place) throws IOException {
-        Optional<Manifest> manifest = asWritten(place);
-        for (Names.Part part : manifest.isEmpty() ? List.<Names.Part>of() : Names.parts(place)) {
-            Manifest soFar = manifest.get();
-            if (part.firstSequence() <= soFar.sequence + 1 && part.lastSequence() > soFar.sequence) {
-                manifest = Optional.of(StreamPart.decode(place.read(Names.of(part)))
-                        .flatMap(contents -> contents.blocksOf(part))
-                        .map(blocks -> soFar.through(blocks.get(blocks.size() - 1)))
-                        .orElse(soFar));
-            }
-        }
-        return manifest;
+        return Contents.of(place).manifest();
     }
 
-    private Manifest through(Block last) {
+    /** The block with which the backup ends, if that part is sound and ends with it. */
+    public Optional<Block> lastBlockIn(Names.Part part, Place place) throws IOException {
+        return part.lastSequence() == sequence
+                ? StreamPart.lastBlockOf(part, place).filter(last -> last.digest() == digest)
+                : Optional.empty();
+    }
+
+    Manifest through(Block last) {
         return new Manifest(
                 format,
                 clusterId,
@@ -75,7 +72,8 @@ public record Manifest(
                 clusterFile);
     }
 
-    private static Optional<Manifest> asWritten(Place place) throws IOException {
+    /** Empty if it is missing or damaged. */
+    public static Optional<Manifest> asWritten(Place place) throws IOException {
         try {
             byte[] bytes = place.read(NAME);
             byte[] json = Arrays.copyOfRange(bytes, Math.min(bytes.length, CHECKSUM_LINE_BYTES), bytes.length);

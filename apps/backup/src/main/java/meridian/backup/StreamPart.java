@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import meridian.backup.place.Place;
 import meridian.stream.block.Block;
 import net.jpountz.lz4.LZ4FrameInputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream;
@@ -64,6 +65,17 @@ public final class StreamPart {
         }
         return Optional.of(all)
                 .filter(found -> !found.isEmpty() && found.get(found.size() - 1).lastSequence() == name.lastSequence());
+    }
+
+    /** None if the part is damaged. */
+    static List<Block> soundBlocksOf(Names.Part name, Place place) throws IOException {
+        return decode(place.read(Names.of(name)))
+                .flatMap(part -> part.blocksOf(name))
+                .orElse(List.of());
+    }
+
+    static Optional<Block> lastBlockOf(Names.Part name, Place place) throws IOException {
+        return soundBlocksOf(name, place).stream().reduce((earlier, later) -> later);
     }
 
     /** Empty if the bytes are damaged or cut short. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -17,9 +18,11 @@ import meridian.operator.keys.KeyMaker;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
+import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ClusterLayout;
@@ -66,6 +69,51 @@ final class TwoSites implements AutoCloseable {
                     .forEach(address -> link.forward(HOSTS_FROM_AFAR.get(site), HOSTS.get(site), address.getPort()));
         }
         ClusterId.markFounder(nodesOf(EAST).get(0).directory(), plan.id());
+    }
+
+    /** With one relay, snapshotter and front end at each site. Both are ready, and east is the example venue. */
+    static TwoSites small(Path directory) throws IOException {
+        TwoSites sites = unstarted(smallLayout(directory));
+        try {
+            sites.start(WEST);
+            sites.openAtEast();
+            sites.startUntilReady(WEST);
+            return sites;
+        } catch (RuntimeException e) {
+            sites.close();
+            throw e;
+        }
+    }
+
+    static ClusterLayout smallLayout(Path directory) {
+        return new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 3)
+                .nodes(NodeRole.RELAY, 1)
+                .compactReplicas()
+                .count("risk", 1)
+                .nodes("frontend", Set.of(NodeRole.ORDERS, NodeRole.FEEDS, NodeRole.QUERIES), 1);
+    }
+
+    static TwoSites unstarted(ClusterLayout layout) throws IOException {
+        return new TwoSites(layout, Duration.ofMillis(2), Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"));
+    }
+
+    void openAtEast() throws IOException {
+        startUntilReady(EAST);
+        ExampleVenue.seed(at(EAST).venue());
+        sharePasswords();
+    }
+
+    /** As on a machine in a third place, which the link does not serve. */
+    Path fileThatReachesBoth() throws IOException {
+        Path own = at(WEST).clusterFile();
+        return Files.writeString(
+                own.resolveSibling("both.toml"),
+                Files.readString(own).replace(HOSTS_FROM_AFAR.get(EAST), HOSTS.get(EAST)));
+    }
+
+    String promote(String site) {
+        return succeed(site, "promote " + site + " --reason drill --old-site-is-stopped");
     }
 
     private static ClusterConfig seenFrom(String site, ClusterConfig plan, Path directory) {

@@ -23,6 +23,11 @@ record DirectoryPlace(Path directory) implements Place {
     }
 
     @Override
+    public boolean has(String name) {
+        return Files.exists(directory.resolve(name));
+    }
+
+    @Override
     public byte[] read(String name) throws IOException {
         return Files.readAllBytes(directory.resolve(name));
     }

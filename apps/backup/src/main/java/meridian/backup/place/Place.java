@@ -24,6 +24,8 @@ public interface Place extends AutoCloseable {
     /** The names of a folder's objects, without the folder's own, sorted. */
     List<String> list(String folder) throws IOException;
 
+    boolean has(String name) throws IOException;
+
     byte[] read(String name) throws IOException;
 
     /** Replaces the file. */

@@ -5,11 +5,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import meridian.backup.BackupException;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -23,11 +26,20 @@ final class S3Place implements Place {
     /** One request can take 5 GB at most, and a snapshot may be larger. */
     private static final int UPLOAD_PART_BYTES = 32 << 20;
 
+    private static final int SLOWEST_BYTES_PER_SECOND = 256 << 10;
+
+    private final IntFunction<Duration> patience;
     private final String bucket;
     private final String prefix;
     private final S3Client client;
 
     S3Place(String name, Map<String, String> environment) {
+        this(name, environment, bytes -> S3Clients.SILENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND));
+    }
+
+    /** @param patience how long an upload of so many bytes may take. A socket's own limit is only on reading */
+    S3Place(String name, Map<String, String> environment, IntFunction<Duration> patience) {
+        this.patience = patience;
         String[] parts = name.substring(SCHEME.length()).split("/", 2);
         bucket = parts[0];
         prefix = parts.length == 1 ? "" : (parts[1] + "/").replaceAll("/+", "/").replaceFirst("^/", "");
@@ -48,6 +60,16 @@ final class S3Place implements Place {
     }
 
     @Override
+    public boolean has(String name) throws IOException {
+        try {
+            call(() -> client.headObject(request -> request.bucket(bucket).key(prefix + name)));
+            return true;
+        } catch (NoSuchFileException missing) {
+            return false;
+        }
+    }
+
+    @Override
     public byte[] read(String name) throws IOException {
         return call(
                 () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
@@ -62,8 +84,9 @@ final class S3Place implements Place {
 
     @Override
     public void write(String name, byte[] bytes) throws IOException {
-        call(() ->
-                client.putObject(request -> request.bucket(bucket).key(prefix + name), RequestBody.fromBytes(bytes)));
+        call(() -> client.putObject(
+                request -> request.bucket(bucket).key(prefix + name).overrideConfiguration(deadlineFor(bytes)),
+                RequestBody.fromBytes(bytes)));
     }
 
     @Override
@@ -88,11 +111,20 @@ final class S3Place implements Place {
 
     private CompletedPart uploadPart(String key, String upload, int number, byte[] bytes) throws IOException {
         String tag = call(() -> client.uploadPart(
-                        request ->
-                                request.bucket(bucket).key(key).uploadId(upload).partNumber(number),
+                        request -> request.bucket(bucket)
+                                .key(key)
+                                .uploadId(upload)
+                                .partNumber(number)
+                                .overrideConfiguration(deadlineFor(bytes)),
                         RequestBody.fromBytes(bytes)))
                 .eTag();
         return CompletedPart.builder().partNumber(number).eTag(tag).build();
+    }
+
+    private AwsRequestOverrideConfiguration deadlineFor(byte[] upload) {
+        return AwsRequestOverrideConfiguration.builder()
+                .apiCallTimeout(patience.apply(upload.length))
+                .build();
     }
 
     private <T> T call(Supplier<T> request) throws IOException {

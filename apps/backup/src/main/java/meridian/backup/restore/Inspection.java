@@ -2,13 +2,10 @@ package meridian.backup.restore;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import meridian.backup.BackupException;
@@ -23,6 +20,7 @@ import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.ChunkName;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamImport;
 
 /**
@@ -35,7 +33,6 @@ final class Inspection {
     private final StoredStream stream;
     private final Staging staging;
     private final long target;
-    private final List<Stamp> stamps = new ArrayList<>();
     private long lastBlockStart;
     private long digest;
     private long retainFrom;
@@ -52,16 +49,13 @@ final class Inspection {
     Restored run(boolean withHistory) throws IOException, Damage {
         stream.read(target, target, (block, chains) -> onLastBlock(block));
         NavigableSet<Long> starts = starts();
-        long newest = starts.last();
-        long base = withHistory ? Objects.requireNonNullElse(starts.floor(retainFrom - 1), starts.first()) : newest;
-        if (base != newest) {
-            fetchSnapshot(base);
-        }
+        long newest = fetchNewestOf(starts);
+        NavigableSet<Long> bases = starts.headSet(Math.max(starts.first(), retainFrom - 1), true);
+        long base = withHistory && newest > bases.last() ? fetchNewestOf(bases) : newest;
         Core core = load(newest);
         Replay replay = new Replay(core);
         try (StreamImport files = staging.newStream()) {
             stream.read(base + 1, target, (block, chains) -> {
-                checkStamps(block);
                 if (block.lastSequence() > newest) {
                     replay.noteVotes(block);
                 }
@@ -71,10 +65,11 @@ final class Inspection {
             });
         }
         stream.read(newest + 1, target, replay::apply);
+        Restored restored = new Restored(core, base, digest, retainFrom, replay.provedThrough());
         if (withHistory) {
-            fetchOutput(base, core.control().storage().keepFromSecond());
+            fetchOutput(base, core.control().storage().keepFromSecond(), restored.timelines());
         }
-        return new Restored(core, base, digest, retainFrom, replay.provedThrough());
+        return restored;
     }
 
     private void onLastBlock(Block block) throws Damage {
@@ -104,27 +99,47 @@ final class Inspection {
         return before;
     }
 
-    private void fetchSnapshot(long sequence) throws IOException, Damage {
-        if (sequence == 0) {
-            stamps.add(Stamp.EMPTY);
-            return;
+    /** It passes over those of an abandoned history, which release 0.4.0 could store. */
+    private long fetchNewestOf(NavigableSet<Long> starts) throws IOException, Damage {
+        for (long start : starts.descendingSet()) {
+            if (start == 0 || leadsOn(fetchSnapshot(start))) {
+                return start;
+            }
+            Files.delete(staging.snapshot(start));
         }
+        throw unusableSnapshot(starts.first(), "is of another history than the stream");
+    }
+
+    private boolean leadsOn(Stamp snapshot) throws IOException, Damage {
+        return !snapshot.isContradictedBy(stream.blockWith(snapshot.sequence() + 1));
+    }
+
+    private Stamp fetchSnapshot(long sequence) throws IOException, Damage {
+        if (!place.has(Names.ofSnapshot(sequence))) {
+            throw new Damage(sequence, Names.ofSnapshot(sequence) + " is missing");
+        }
+        Path file = staging.snapshot(sequence);
+        place.download(Names.ofSnapshot(sequence), file);
         try {
-            place.download(Names.ofSnapshot(sequence), staging.snapshot(sequence));
-            Stamp stamp = SnapshotStore.checkedStampOf(staging.snapshot(sequence));
+            Stamp stamp = SnapshotStore.checkedStampOf(file);
             if (stamp.sequence() != sequence) {
                 throw unusableSnapshot(sequence, "is of record " + stamp.sequence());
             }
-            stamps.add(stamp);
-        } catch (NoSuchFileException missing) {
-            throw new Damage(sequence, Names.ofSnapshot(sequence) + " is missing");
+            return stamp;
         } catch (UncheckedIOException damaged) {
+            rethrowIfLocal(damaged);
             throw unusableSnapshot(sequence, "is damaged");
         }
     }
 
+    /** A fetched file that cannot be opened is no fault of the backup's. */
+    private static void rethrowIfLocal(UncheckedIOException failure) throws FileSystemException {
+        if (failure.getCause() instanceof FileSystemException local) {
+            throw local;
+        }
+    }
+
     private Core load(long sequence) throws IOException, Damage {
-        fetchSnapshot(sequence);
         try {
             return sequence == 0
                     ? new Core(OutputHandler.NOBODY)
@@ -132,18 +147,8 @@ final class Inspection {
         } catch (UnknownVersionException e) {
             throw new BackupException(e.getMessage());
         } catch (UncheckedIOException e) {
+            rethrowIfLocal(e);
             throw unusableSnapshot(sequence, "cannot be loaded (" + e.getCause().getMessage() + ")");
-        }
-    }
-
-    private void checkStamps(Block block) throws Damage {
-        for (Stamp stamp : stamps) {
-            boolean differs = block.contains(stamp.sequence())
-                    ? block.digest() != stamp.digest()
-                    : block.firstSequence() == stamp.sequence() + 1 && block.previousDigest() != stamp.digest();
-            if (differs) {
-                throw unusableSnapshot(stamp.sequence(), "is of another history than the stream");
-            }
         }
     }
 
@@ -156,10 +161,13 @@ final class Inspection {
     }
 
     /** Snapshotters make again whatever is missing after the first snapshot. What is missing before it would be lost. */
-    private void fetchOutput(long base, long keepFromSecond) throws IOException, Damage {
+    private void fetchOutput(long base, long keepFromSecond, Timelines timelines) throws IOException, Damage {
         long covered = manifest.map(Manifest::outputAfter).orElse(Long.MAX_VALUE);
         long needed = Math.min(base, manifest.map(Manifest::outputThrough).orElse(0L));
         for (ChunkName chunk : Names.chunks(place)) {
+            if (timelines.idAt(chunk.throughSequence()) != chunk.timelineId() && chunk.throughSequence() <= target) {
+                continue;
+            }
             boolean expired = chunk.second() < keepFromSecond && chunk.throughSequence() <= base;
             if (expired || chunk.afterSequence() <= covered) {
                 covered = Math.max(covered, chunk.throughSequence());

@@ -1,9 +1,16 @@
 package meridian.backup.restore;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.backup.BackupException;
@@ -18,23 +25,35 @@ import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.apply.InitialFiles;
 import meridian.sequencer.consensus.OriginalMark;
 import meridian.stream.log.TimelinesFile;
+import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 
 /** Writes the directories of nodes as a cluster that was stopped after one record would have left them. */
-record NodeFiles(ClusterConfig cluster, List<NodeConfig> nodes) {
+final class NodeFiles implements AutoCloseable {
     private static final String MOUNT_POINT_FILE = "lost+found";
+
+    private final ClusterConfig cluster;
+    private final List<NodeConfig> nodes;
+
+    /** The marks are locked, which tells a restore that runs from one that was interrupted. */
+    private final List<FileChannel> locks = new ArrayList<>();
+
+    NodeFiles(ClusterConfig cluster, List<NodeConfig> nodes) {
+        this.cluster = cluster;
+        this.nodes = nodes;
+    }
 
     /** Only what an unfinished restore has left is ever deleted. No node starts until {@link #write} has ended. */
     void claim() throws IOException {
         for (NodeConfig node : nodes) {
-            if (!contentsOf(node.directory()).isEmpty() && Files.notExists(mark(node))) {
-                throw new BackupException("nothing was restored: " + node.directory()
-                        + " is not empty. Move it away, or restore somewhere else");
+            if (Files.notExists(mark(node))) {
+                requireEmpty(node);
             }
         }
         for (NodeConfig node : nodes) {
-            OwnerOnly.directory(node.directory());
-            Files.write(mark(node), new byte[0]);
+            lock(node);
+        }
+        for (NodeConfig node : nodes) {
             SharedDisk.forceDirectory(node.directory());
             for (Path left : contentsOf(node.directory())) {
                 if (!left.equals(mark(node))) {
@@ -42,6 +61,40 @@ record NodeFiles(ClusterConfig cluster, List<NodeConfig> nodes) {
                 }
             }
         }
+    }
+
+    private void lock(NodeConfig node) throws IOException {
+        OwnerOnly.directory(node.directory());
+        boolean unfinished = Files.exists(mark(node));
+        if (!unfinished) {
+            requireEmpty(node); // Another restore may just have finished.
+        }
+        FileChannel mark = FileChannel.open(mark(node), unfinished ? Set.of(WRITE) : Set.of(WRITE, CREATE));
+        locks.add(mark);
+        if (!tryLock(mark) || Files.notExists(mark(node))) {
+            throw new BackupException("nothing was done, because another restore is filling " + node.directory()
+                    + ". Wait for it to end");
+        }
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException inThisProcess) {
+            return false;
+        }
+    }
+
+    private static void requireEmpty(NodeConfig node) throws IOException {
+        if (!contentsOf(node.directory()).stream().allMatch(mark(node)::equals)) {
+            throw new BackupException("nothing was restored: " + node.directory()
+                    + " is not empty. Move it away, or restore somewhere else");
+        }
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(locks);
     }
 
     /** For when nothing has been written but the marks. */

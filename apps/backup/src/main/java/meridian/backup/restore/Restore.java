@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import meridian.backup.BackupException;
+import meridian.backup.Contents;
 import meridian.backup.Manifest;
 import meridian.backup.place.Place;
 import meridian.platform.ClusterConfig;
@@ -21,8 +22,9 @@ public final class Restore {
     public Restore(Place place, boolean withHistory) throws IOException {
         this.place = place;
         this.withHistory = withHistory;
-        manifest = Manifest.in(place); // First, so that the listing has all that it names even while the backup grows.
-        stream = new StoredStream(place);
+        Contents contents = Contents.of(place);
+        manifest = contents.manifest();
+        stream = new StoredStream(place, contents.parts());
         if (manifest.map(found -> found.sequence() == found.startsAfter()).orElse(stream.lastSequence() == 0)) {
             throw new BackupException(place + " holds no backup");
         }
@@ -74,15 +76,16 @@ public final class Restore {
 
     /** Fills the empty directories of these nodes, after everything has been checked. */
     public Restored into(ClusterConfig cluster, List<NodeConfig> nodes, long target) throws IOException {
-        NodeFiles files = new NodeFiles(cluster, nodes);
-        files.claim();
-        try (Staging staging = files.newStaging()) {
-            Restored restored = inspect(target, staging);
-            files.write(restored, staging);
-            return restored;
-        } catch (BackupException refusal) {
-            files.giveUp();
-            throw refusal;
+        try (NodeFiles files = new NodeFiles(cluster, nodes)) {
+            files.claim();
+            try (Staging staging = files.newStaging()) {
+                Restored restored = inspect(target, staging);
+                files.write(restored, staging);
+                return restored;
+            } catch (BackupException refusal) {
+                files.giveUp();
+                throw refusal;
+            }
         }
     }
 

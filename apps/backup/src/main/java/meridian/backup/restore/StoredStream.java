@@ -2,6 +2,7 @@ package meridian.backup.restore;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import meridian.backup.Names;
@@ -22,9 +23,9 @@ final class StoredStream {
     private final Place place;
     private final List<Names.Part> parts;
 
-    StoredStream(Place place) throws IOException {
+    StoredStream(Place place, List<Names.Part> parts) {
         this.place = place;
-        parts = Names.parts(place);
+        this.parts = parts;
     }
 
     /** 0 if there is none. */
@@ -57,15 +58,38 @@ final class StoredStream {
 
     /** From the block that holds one record to the other record, at which the last block is cut. */
     void read(long from, long through, Visitor visitor) throws IOException, Damage {
+        readWhole(from, through, (block, chains) -> {
+            if (block.lastSequence() > through) {
+                visitor.onBlock(cut(block, through), Map.of());
+            } else {
+                visitor.onBlock(block, chains);
+            }
+        });
+    }
+
+    Block blockWith(long sequence) throws IOException, Damage {
+        List<Block> found = new ArrayList<>();
+        readWhole(sequence, sequence, (block, chains) -> found.add(block));
+        return found.get(0);
+    }
+
+    private void readWhole(long from, long through, Visitor visitor) throws IOException, Damage {
         long next = from;
         Long digest = null;
+        Damage passedOver = null;
         for (Names.Part part : parts) {
             if (next > through || part.firstSequence() > next) {
                 break;
             } else if (part.lastSequence() < next) {
                 continue;
             }
-            StreamPart contents = fetch(part, next);
+            StreamPart contents;
+            try {
+                contents = fetch(part, next);
+            } catch (Damage damage) {
+                passedOver = damage; // Its records may have been stored again.
+                continue;
+            }
             long wanted = next;
             for (Block block : contents.blocksOf(part).orElseThrow(() -> damaged(part, wanted))) {
                 if (block.lastSequence() < next || next > through) {
@@ -75,15 +99,13 @@ final class StoredStream {
                 }
                 digest = block.digest();
                 next = block.lastSequence() + 1;
-                if (block.lastSequence() > through) {
-                    visitor.onBlock(cut(block, through), Map.of());
-                } else {
-                    visitor.onBlock(block, block.lastSequence() == part.lastSequence() ? contents.chains() : Map.of());
-                }
+                visitor.onBlock(block, block.lastSequence() == part.lastSequence() ? contents.chains() : Map.of());
             }
         }
         if (next <= through) {
-            throw new Damage(next - 1, "no object has record " + next);
+            throw passedOver != null && passedOver.limit == next - 1
+                    ? passedOver
+                    : new Damage(next - 1, "no object has record " + next);
         }
     }
 

@@ -2,16 +2,23 @@ package meridian.backup.take;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import meridian.backup.Manifest;
 import meridian.backup.place.Place;
+import meridian.backup.take.RollCall.Head;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
 import meridian.platform.net.Network;
+import meridian.replica.lineage.Stamp;
+import meridian.stream.block.HistoryEnd;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +27,21 @@ public final class Backup {
     private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(2);
     private static final Duration BETWEEN_FILES = Duration.ofSeconds(10);
+    private static final String NO_MAJORITY =
+            "no majority of the venue's sequencers answers, so later records may have been confirmed";
+    private static final int ATTEMPTS_BESIDE_ANOTHER_WRITER = 10;
+
+    /** A place with many objects takes long to list, so that is given one part in so many of the time. */
+    private static final int AUDIT_SHARE = 200;
 
     private final ClusterConfig cluster;
-    private final String clusterFile;
     private final Supplier<Network> networks;
     private final Place place;
     private final Progress progress;
     private final Ages ages = new Ages();
     private final AtomicBoolean streamHasGrown = new AtomicBoolean();
     private long nextSnapshotNanos = System.nanoTime();
+    private long nextAuditNanos = System.nanoTime();
 
     /**
      * @param clusterFile its text
@@ -37,46 +50,60 @@ public final class Backup {
     public Backup(ClusterConfig cluster, String clusterFile, Supplier<Network> networks, Place place)
             throws IOException {
         this.cluster = cluster;
-        this.clusterFile = clusterFile;
         this.networks = networks;
         this.place = place;
-        progress = new Progress(place, cluster);
+        progress = new Progress(place, cluster, clusterFile);
+        progress.reload();
     }
 
     public Ages ages() {
         return ages;
     }
 
-    /** Returns when the backup has every record that a client had heard of before the call. */
+    /** Returns when the backup has every record that a client had heard of before the call. Failing that, it stores what it can. */
     public Manifest takeOnce() throws IOException {
         try (Sources sources = newSources()) {
-            begin(sources);
-            try (StreamCopier stream = new StreamCopier(sources, place, progress)) {
-                long head = stream.awaitHead();
-                // A head before the backup's end is of a slow relay or of another history, and the next block tells
-                // which.
-                while (head != progress.sequence() || !progress.hasBegun()) {
-                    stream.copyPart(head, Duration.ZERO);
-                    progress.save(clusterFile);
-                    head = Math.max(head, progress.sequence());
+            Head head = RollCall.take(sources);
+            for (int attempt = 1; ; attempt++) {
+                try {
+                    return catchUp(sources, head);
+                } catch (PlaceChanged e) {
+                    if (attempt == ATTEMPTS_BESIDE_ANOTHER_WRITER) {
+                        throw e;
+                    }
+                    progress.reload();
                 }
             }
-            FileCopier files = new FileCopier(sources, place, progress);
-            files.copyNewestSnapshot();
-            files.copyOutput();
-            return progress.save(clusterFile);
         }
+    }
+
+    private Manifest catchUp(Sources sources, Head head) throws IOException {
+        prepare(sources, head);
+        try (StreamCopier stream = new StreamCopier(sources, progress, head.end())) {
+            while (progress.sequence() < head.end().sequence() || !progress.hasBegun()) {
+                progress.append(stream.nextPart(head.end().sequence(), Duration.ZERO));
+            }
+        }
+        FileCopier files = new FileCopier(sources, place, progress, progress.end());
+        files.copyNewestSnapshot();
+        if (!head.isCertain()) {
+            throw new IOException("it has all that the relays have, up to record " + progress.sequence()
+                    + ", and can be restored. But " + NO_MAJORITY);
+        }
+        files.copyOutput();
+        return progress.save();
     }
 
     /** Outlasts failures of the venue and of the place. It returns only when its thread is interrupted. */
     public void keepUp(Duration betweenParts, Duration betweenSnapshots) {
         ScheduledExecutorService other = Executors.newSingleThreadScheduledExecutor(new Daemons("backup-files"));
+        ExecutorService asker = Executors.newSingleThreadExecutor(new Daemons("backup-roll-call"));
         try {
             var unused = other.scheduleWithFixedDelay(
                     () -> copyFiles(betweenSnapshots), 1, BETWEEN_FILES.toSeconds(), TimeUnit.SECONDS);
             while (true) {
                 try {
-                    followStream(betweenParts);
+                    followStream(betweenParts, asker);
                 } catch (IOException e) {
                     LOG.warn("the backup stands at record {}: {}", progress.sequence(), e.getMessage());
                     Thread.sleep(AFTER_A_FAILURE.toMillis());
@@ -86,54 +113,105 @@ public final class Backup {
             Thread.currentThread().interrupt();
         } finally {
             other.shutdownNow();
+            asker.shutdownNow();
         }
     }
 
-    private void followStream(Duration betweenParts) throws IOException {
+    /** A roll call may wait for silent nodes, so it is taken beside the copying. */
+    private void followStream(Duration betweenParts, ExecutorService asker) throws IOException, InterruptedException {
         progress.reload();
         try (Sources sources = newSources()) {
-            begin(sources);
-            try (StreamCopier stream = new StreamCopier(sources, place, progress)) {
-                long seenNanos = System.nanoTime();
-                long seenHead = stream.awaitHead();
+            long askedNanos = System.nanoTime();
+            Head first = RollCall.take(sources);
+            Future<Head> asked = CompletableFuture.completedFuture(first);
+            prepare(sources, first);
+            try (StreamCopier stream = new StreamCopier(sources, progress, first.end())) {
                 LOG.info("copying the stream from record {} to {}", progress.sequence() + 1, place);
                 while (true) {
-                    stream.copyPart(0, betweenParts);
-                    progress.save(clusterFile);
+                    progress.append(stream.nextPart(0, betweenParts));
                     streamHasGrown.set(true);
-                    if (progress.sequence() >= seenHead && stream.head() > 0) {
-                        ages.onStreamAsOf(seenNanos);
-                        seenNanos = System.nanoTime();
-                        seenHead = stream.head();
+                    if (asked.isDone() && hasReached(answerTo(asked), askedNanos)) {
+                        askedNanos = System.nanoTime();
+                        asked = asker.submit(this::rollCall);
                     }
                 }
             }
         }
     }
 
-    /** A new backup has the stream from the first record if the venue still does, and otherwise from its oldest snapshot. */
-    private void begin(Sources sources) throws IOException {
-        if (progress.hasBegun()) {
-            return;
+    private Head rollCall() throws IOException {
+        try (Sources sources = newSources()) {
+            return RollCall.take(sources);
         }
+    }
+
+    private static Head answerTo(Future<Head> rollCall) throws IOException, InterruptedException {
+        try {
+            return rollCall.get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause().getMessage(), e);
+        }
+    }
+
+    /** Throws if the stream that is being copied does not lead there. */
+    private boolean hasReached(Head head, long askedNanos) throws IOException {
+        HistoryEnd stored = progress.end();
+        if (stored.forksFrom(head.end())) {
+            throw new IOException("the venue is now in " + head.end().timelines());
+        } else if (!stored.includes(head.end())) {
+            return false;
+        } else if (head.isCertain()) {
+            ages.onStreamAsOf(askedNanos);
+        } else {
+            LOG.warn("the backup has come to record {}, but {}", stored.sequence(), NO_MAJORITY);
+        }
+        return true;
+    }
+
+    /** Afterwards the place holds the venue's history up to some record, with no hole. */
+    private void prepare(Sources sources, Head head) throws IOException {
+        progress.join(head);
+        HistoryEnd venue = head.end();
+        if (!progress.hasBegun()) {
+            begin(sources, venue);
+        }
+        for (Gap hole : progress.holes()) {
+            LOG.warn("{} has lost {}, which are copied again", place, hole);
+            try (StreamCopier stream = new StreamCopier(sources, progress, venue, hole)) {
+                while (!stream.isDone()) {
+                    progress.mend(stream.nextPart(hole.through(), Duration.ZERO));
+                }
+            }
+        }
+    }
+
+    /** A new backup has the stream from the first record if the venue still does, and otherwise from its oldest snapshot. */
+    private void begin(Sources sources, HistoryEnd venue) throws IOException {
+        progress.beginAfter(Stamp.EMPTY);
+        progress.save();
         long oldest;
-        try (StreamCopier stream = new StreamCopier(sources, place, progress)) {
-            stream.awaitHead();
+        try (StreamCopier stream = new StreamCopier(sources, progress, venue)) {
             oldest = stream.goneBefore();
         }
         if (oldest > 0) {
-            progress.beginAfter(new FileCopier(sources, place, progress).copyOldestSnapshotAtOrAfter(oldest - 1));
+            progress.beginAfter(
+                    new FileCopier(sources, place, progress, venue).copyOldestSnapshotAtOrAfter(oldest - 1));
+            progress.save();
         }
-        progress.save(clusterFile);
     }
 
     private void copyFiles(Duration betweenSnapshots) {
-        if (!streamHasGrown.getAndSet(false)) {
-            return; // Nothing shows that the venue's files are still of this history.
+        HistoryEnd stored = progress.end();
+        if (stored.sequence() == 0 || !streamHasGrown.getAndSet(false)) {
+            return;
         }
         long startNanos = System.nanoTime();
         try (Sources sources = newSources()) {
-            FileCopier files = new FileCopier(sources, place, progress);
+            if (startNanos - nextAuditNanos >= 0) {
+                progress.audit();
+                nextAuditNanos = startNanos + AUDIT_SHARE * (System.nanoTime() - startNanos);
+            }
+            FileCopier files = new FileCopier(sources, place, progress, stored);
             if (startNanos - nextSnapshotNanos >= 0 && files.copyNewestSnapshot()) {
                 nextSnapshotNanos = startNanos + betweenSnapshots.toNanos();
             }

@@ -21,6 +21,7 @@ import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.ChunkName;
 import meridian.replica.peer.OutputKind;
 import meridian.replica.snapshot.SnapshotStore;
+import meridian.stream.block.HistoryEnd;
 
 /** Copies snapshots and kept output. Replicas offer only what is certified, and each file is checked before it is stored. */
 final class FileCopier {
@@ -29,8 +30,11 @@ final class FileCopier {
     private final Sources sources;
     private final Place place;
     private final Progress progress;
+    private final HistoryEnd history;
 
-    FileCopier(Sources sources, Place place, Progress progress) {
+    /** @param history only files of this are copied, since a snapshotter may have outlived its site */
+    FileCopier(Sources sources, Place place, Progress progress, HistoryEnd history) {
+        this.history = history;
         this.sources = sources;
         this.place = place;
         this.progress = progress;
@@ -45,9 +49,9 @@ final class FileCopier {
 
     /** Returns whether there was a newer one than the backup has. It may not lie beyond the backup's stream. */
     boolean copyNewestSnapshot() throws IOException {
-        long newestCopied = Optional.ofNullable(Names.snapshots(place).floor(Long.MAX_VALUE))
-                .orElse(0L);
-        long end = progress.sequence();
+        long end = history.sequence();
+        long newestCopied =
+                Optional.ofNullable(Names.snapshots(place).floor(end)).orElse(0L);
         List<Snapshot> newer = offered(held -> held > newestCopied && held <= end);
         newer.sort(Comparator.comparingLong(Snapshot::sequence).reversed());
         return copyFirstOf(newer).isPresent();
@@ -64,21 +68,23 @@ final class FileCopier {
         return offered;
     }
 
-    /** Throws if there are some, and none can be had. */
+    /** Throws if there may be some of this history, and none can be had. */
     private Optional<Stamp> copyFirstOf(List<Snapshot> snapshots) throws IOException {
         Path file = Files.createTempFile("meridian", ".snapshot");
+        boolean anyFailed = false;
         try {
             for (Snapshot snapshot : snapshots) {
                 Optional<Stamp> stamp = download(snapshot, file);
-                if (stamp.isPresent()) {
-                    place.upload(Names.ofSnapshot(snapshot.sequence), file);
+                anyFailed |= stamp.isEmpty();
+                if (stamp.isPresent() && !stamp.get().isForeignTo(history.timelines())) {
+                    progress.storeSnapshot(snapshot.sequence, file);
                     return stamp;
                 }
             }
         } finally {
             Files.delete(file);
         }
-        if (!snapshots.isEmpty()) {
+        if (anyFailed) {
             throw new IOException("no snapshotter has sent a sound snapshot");
         }
         return Optional.empty();
@@ -94,61 +100,50 @@ final class FileCopier {
         }
     }
 
-    /** Takes the chunks of the snapshotter whose archive joins up with the backup's, or else reaches back furthest. */
+    /** Each snapshotter in turn is asked for whatever is still lacking. */
     void copyOutput() throws IOException {
-        record Run(NodeConfig holder, Deque<ChunkName> chunks) {}
-        long copiedThrough = progress.outputThrough();
-        List<Run> runs = new ArrayList<>();
         IOException failure = null;
-        boolean heard = false;
+        boolean heard = sources.nodes(NodeRole.SNAPSHOTTER).isEmpty();
         for (NodeConfig holder : sources.nodes(NodeRole.SNAPSHOTTER)) {
+            List<ChunkName> wanted = new ArrayList<>();
             try {
-                runs.add(new Run(holder, newestChunks(holder, copiedThrough)));
+                for (Gap gap : progress.lackingOutput(history)) {
+                    wanted.addAll(chunksFor(gap, holder));
+                }
                 heard = true;
             } catch (IOException silent) {
-                failure = new IOException("no snapshotter answers", silent);
+                continue;
             }
-        }
-        failure = heard ? null : failure;
-        runs.removeIf(run -> run.chunks.isEmpty());
-        runs.sort(Comparator.comparingLong(
-                run -> Math.max(copiedThrough, run.chunks.getFirst().afterSequence())));
-        for (Run run : runs) {
             try {
-                for (ChunkName chunk : run.chunks) {
-                    copy(run.holder, chunk);
+                for (ChunkName chunk : wanted) {
+                    copy(holder, chunk);
                 }
-                return;
+                failure = wanted.isEmpty() ? failure : null;
             } catch (IOException e) {
                 failure = e;
             }
         }
         if (failure != null) {
             throw failure;
+        } else if (!heard) {
+            throw new IOException("no snapshotter answers that follows the venue");
         }
+        progress.onOutputCopied(history);
     }
 
-    /** Oldest first, and with no gap between them. */
-    private Deque<ChunkName> newestChunks(NodeConfig holder, long afterSequence) throws IOException {
+    /** Oldest first. */
+    private Deque<ChunkName> chunksFor(Gap gap, NodeConfig holder) throws IOException {
         Deque<ChunkName> chunks = new ArrayDeque<>();
-        for (long through = Long.MAX_VALUE;
-                through > afterSequence;
-                through = chunks.getFirst().afterSequence()) {
-            Optional<ChunkName> chunk =
-                    sources.await(sources.peers.newestChunk(holder, OutputKind.PRIVATE, afterSequence, through));
-            if (chunk.isEmpty() || (!chunks.isEmpty() && chunk.get().throughSequence() < through)) {
-                break;
-            }
-            chunks.addFirst(chunk.get());
+        for (long through = gap.through(); through > gap.after(); ) {
+            Optional<ChunkName> found =
+                    sources.await(sources.peers.newestChunk(holder, OutputKind.PRIVATE, gap.after(), through));
+            found.filter(chunk -> Progress.isOf(history, chunk)).ifPresent(chunks::addFirst);
+            through = found.map(ChunkName::afterSequence).orElse(gap.after());
         }
         return chunks;
     }
 
     private void copy(NodeConfig holder, ChunkName chunk) throws IOException {
-        // One that lies beyond the stream would be of another history if the venue were restored from here.
-        if (chunk.throughSequence() <= progress.outputThrough() || chunk.throughSequence() > progress.sequence()) {
-            return;
-        }
         Path file = Files.createTempFile("meridian", ".output");
         try {
             sources.download(
@@ -157,8 +152,7 @@ final class FileCopier {
             if (!ChunkFiles.isSound(file, chunk)) {
                 throw new IOException(holder.name() + " has sent a damaged " + Names.of(chunk));
             }
-            place.upload(Names.of(chunk), file);
-            progress.onOutput(chunk);
+            progress.store(chunk, file);
         } finally {
             Files.delete(file);
         }

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.operator.OperatorException;
 import meridian.stream.block.Block;
@@ -17,15 +19,17 @@ import meridian.stream.log.SegmentReader;
  * The records in one directory of stream files that are not in the venue's history.
  *
  * @param previousDigest that of the block before the first
+ * @param timelineId that of the first
  * @param lastTimeNanos the venue time of the last
  */
-public record LostRecords(Path directory, long first, long last, long previousDigest, long lastTimeNanos) {
+public record LostRecords(
+        Path directory, long first, long last, long previousDigest, long timelineId, long lastTimeNanos) {
 
     /**
-     * Of all the files at or below these paths, those that go on for longest. A deposed leader's log may have more records, but its
-     * successor's has later ones.
+     * For each loss, oldest first, those of the files at or below these paths that go on for longest. A deposed leader's log may have more
+     * records, but its successor's has later ones.
      */
-    public static Optional<LostRecords> latestAmong(List<Path> paths, Timelines venue) throws IOException {
+    public static List<LostRecords> among(List<Path> paths, Timelines venue) throws IOException {
         List<LostRecords> found = new ArrayList<>();
         for (Path path : paths) {
             if (!Files.isDirectory(path)) {
@@ -43,7 +47,15 @@ public record LostRecords(Path directory, long first, long last, long previousDi
             }
         }
         return found.stream()
-                .max(Comparator.comparingLong(LostRecords::lastTimeNanos).thenComparingLong(LostRecords::last));
+                .collect(Collectors.toMap(
+                        lost -> List.of(lost.first, lost.previousDigest, lost.timelineId),
+                        lost -> lost,
+                        BinaryOperator.maxBy(Comparator.comparingLong(LostRecords::lastTimeNanos)
+                                .thenComparingLong(LostRecords::last))))
+                .values()
+                .stream()
+                .sorted(Comparator.comparingLong(LostRecords::first).thenComparingLong(LostRecords::lastTimeNanos))
+                .toList();
     }
 
     private static boolean isNamedAfterATimeline(Path path) {
@@ -65,13 +77,19 @@ public record LostRecords(Path directory, long first, long last, long previousDi
                     break;
                 } else if (lost != null) {
                     lost = new LostRecords(
-                            directory, lost.first, block.lastSequence(), lost.previousDigest, block.timeNanos());
+                            directory,
+                            lost.first,
+                            block.lastSequence(),
+                            lost.previousDigest,
+                            lost.timelineId,
+                            block.timeNanos());
                 } else if (!venue.admits(block)) {
                     lost = new LostRecords(
                             directory,
                             block.firstSequence(),
                             block.lastSequence(),
                             block.previousDigest(),
+                            block.timelineId(),
                             block.timeNanos());
                 }
             }

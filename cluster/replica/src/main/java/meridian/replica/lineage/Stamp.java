@@ -2,6 +2,7 @@ package meridian.replica.lineage;
 
 import java.nio.ByteBuffer;
 import meridian.stream.Verdict;
+import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 
 /**
@@ -22,6 +23,13 @@ public record Stamp(long sequence, long digest, long timelineId) {
 
     public ByteBuffer writeTo(ByteBuffer bytes) {
         return bytes.putLong(sequence).putLong(digest).putLong(timelineId);
+    }
+
+    /** Only the block that holds the record, or the one that follows it, can tell. */
+    public boolean isContradictedBy(Block block) {
+        return block.contains(sequence)
+                ? block.digest() != digest
+                : block.firstSequence() == sequence + 1 && block.previousDigest() != digest;
     }
 
     public boolean isForeignTo(Timelines history) {

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
@@ -13,6 +14,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.RecordHandler;
 import meridian.stream.block.Block;
+import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.RecordCursor;
 
 /**
@@ -52,6 +54,19 @@ public final class StreamReader implements Duty {
     public static StreamReader ofAnyKeeper(
             Clock clock, Network network, List<InetSocketAddress> servers, long fromSequence, Consumer<Block> handler) {
         return new StreamReader(clock, new Feeder(clock, network, servers, any -> true), fromSequence, handler);
+    }
+
+    /** Reads only those relays by whose timelines that record is the venue's, whether or not they have it yet. */
+    public static StreamReader ofHistory(
+            HistoryEnd known,
+            Clock clock,
+            Network network,
+            List<InetSocketAddress> relays,
+            long fromSequence,
+            Consumer<Block> handler) {
+        Predicate<Source> believed =
+                relay -> relay.isConfirmed() && relay.timelines().idAt(known.sequence()) == known.timelineId();
+        return new StreamReader(clock, new Feeder(clock, network, relays, believed), fromSequence, handler);
     }
 
     public static StreamReader ofRecords(

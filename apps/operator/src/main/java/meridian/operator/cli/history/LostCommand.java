@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.history.rows.RecordOutput;
 import meridian.history.rows.Recorder;
@@ -56,34 +56,44 @@ public final class LostCommand extends ClusterCommand {
         if (Files.exists(destination)) {
             throw new OperatorException(destination + " is already there; name a new directory");
         }
+        List<String> unlisted = new ArrayList<>();
         try (Past past = new Past(target.cluster())) {
-            Optional<LostRecords> lost = LostRecords.latestAmong(paths, past.timelines());
-            if (lost.isEmpty()) {
+            List<LostRecords> losses = LostRecords.among(paths, past.timelines());
+            if (losses.isEmpty()) {
                 out().println("Those files hold no record that the venue has lost.");
-                return 0;
             }
-            execute(lost.get(), past);
-            out().printf(
-                            "Records %d to %d were lost, and are in %s.%n",
-                            lost.get().first(), lost.get().last(), lost.get().directory());
+            for (LostRecords lost : losses) {
+                long lastKept = lost.first() - 1;
+                if (lastKept < past.head() && past.isOfThisHistory(lastKept, lost.previousDigest())) {
+                    execute(lost, past);
+                    report(lost);
+                } else {
+                    unlisted.add("the records in " + lost.directory() + " do not follow on from record " + lastKept
+                            + " of this venue, or it no longer keeps that record");
+                }
+            }
         } finally {
             sheets.values().forEach(sheet -> sheet.file().close());
         }
+        if (!unlisted.isEmpty()) {
+            throw new OperatorException(String.join(";\n", unlisted));
+        }
+        return 0;
+    }
+
+    /** Of the rows since the last report. */
+    private void report(LostRecords lost) {
+        out().printf("Records %d to %d were lost, and are in %s.%n", lost.first(), lost.last(), lost.directory());
         sheets.forEach((table, sheet) -> {
             if (sheet.file().checkError()) {
                 throw new OperatorException("cannot write " + fileOf(table));
             }
-            out().printf("%9d rows in %s%n", sheet.rows().get(), fileOf(table));
+            out().printf("%9d rows in %s%n", sheet.rows().getAndSet(0), fileOf(table));
         });
-        return 0;
     }
 
     private void execute(LostRecords lost, Past past) throws IOException {
         long lastKept = lost.first() - 1;
-        if (lastKept >= past.head() || !past.isOfThisHistory(lastKept, lost.previousDigest())) {
-            throw new OperatorException("the records in " + lost.directory() + " do not follow on from record "
-                    + lastKept + " of this venue, or it no longer keeps that record");
-        }
         RecordOutput output = new RecordOutput();
         Recorder recorder = new Recorder(past.coreAt(lastKept, output), output, lastKept);
         OwnerOnly.directory(destination);
