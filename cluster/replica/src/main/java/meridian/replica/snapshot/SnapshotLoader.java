@@ -56,7 +56,7 @@ public final class SnapshotLoader {
     /** For the output after a number: a core at or before that, or else as early as can be had. Fails as {@link #load} does. */
     public CompletableFuture<SavedState> loadToReplay(OutputHandler outputs, long oldestRecord, long afterSequence) {
         streamStart = oldestRecord;
-        return sources.surveyEveryReplica()
+        return sources.surveyBothSites()
                 .thenCompose(all -> atOrBefore(afterSequence, copiesIn(all), outputs, oldestRecord))
                 .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> SavedState.empty(outputs))));
     }
@@ -83,7 +83,8 @@ public final class SnapshotLoader {
 
     private List<Copy> copiesIn(Survey survey) {
         foundNoneAtASnapshotter = survey.foundNoneAtASnapshotter();
-        missedASnapshotter = survey.silent().stream().anyMatch(silent -> silent.has(NodeRole.SNAPSHOTTER));
+        missedASnapshotter = survey.silent().stream()
+                .anyMatch(silent -> silent.has(NodeRole.SNAPSHOTTER) && silent.sharesASiteWith(node.config()));
         return survey.copies();
     }
 
@@ -120,7 +121,7 @@ public final class SnapshotLoader {
     }
 
     private CompletableFuture<Optional<SavedState>> earliest(OutputHandler outputs, long oldestRecord) {
-        return sources.surveyForAStart(oldestRecord)
+        return sources.surveyBothSites()
                 .thenCompose(all -> firstGood(
                         all.copies().stream()
                                 .filter(copy -> copy.sequence() + 1 >= oldestRecord)

@@ -87,7 +87,12 @@ public final class SnapshotSources {
                 .thenCompose(here ->
                         here.offersStart(oldestRecord) || !node.cluster().hasStandby()
                                 ? CompletableFuture.completedFuture(here)
-                                : survey(node.cluster(), NodeConfig::isReplica));
+                                : surveyBothSites());
+    }
+
+    /** For the earliest start. A new site has none but those that its first replicas happened to load. */
+    CompletableFuture<Survey> surveyBothSites() {
+        return survey(node.cluster(), NodeConfig::isReplica);
     }
 
     /** For any thread. */
@@ -96,7 +101,7 @@ public final class SnapshotSources {
                 .thenCompose(survey -> survey);
     }
 
-    /** The copies come newest first, and among equals this node's own first, then this machine's. */
+    /** The copies come newest first, and among equals this node's own first, then this machine's, then this site's. */
     private CompletableFuture<Survey> survey(ClusterConfig among, Predicate<NodeConfig> asked) {
         CompletableFuture<Survey> survey = heldBy(node.config(), inBackground(store::list));
         for (NodeConfig peer : among.nodes()) {
@@ -107,7 +112,8 @@ public final class SnapshotSources {
         Comparator<Copy> order = Comparator.comparingLong((Copy copy) -> -copy.sequence())
                 .thenComparing(copy -> !isOwn(copy))
                 .thenComparing(
-                        copy -> !copy.holder().host().equals(node.config().host()));
+                        copy -> !copy.holder().host().equals(node.config().host()))
+                .thenComparing(copy -> !copy.holder().sharesASiteWith(node.config()));
         return survey.thenApply(
                 found -> new Survey(found.copies().stream().sorted(order).toList(), found.silent()));
     }
@@ -163,10 +169,15 @@ public final class SnapshotSources {
     public CompletableFuture<Long> earliestStart(long oldestRecord) {
         return oldestRecord <= 1
                 ? CompletableFuture.completedFuture(0L)
-                : surveyEveryReplica()
-                        .thenApply(survey -> survey.silent().stream().anyMatch(each -> each.has(NodeRole.SNAPSHOTTER))
+                : surveyBothSites()
+                        .thenApply(survey -> survey.silent().stream().anyMatch(this::isAwaited)
                                 ? oldestRecord - 1
                                 : survey.earliestStart(oldestRecord).orElse(oldestRecord - 1));
+    }
+
+    /** The venue keeps no history for a standby's sake. */
+    private boolean isAwaited(NodeConfig silent) {
+        return silent.has(NodeRole.SNAPSHOTTER) && (node.standsBy() || silent.sharesASiteWith(node.config()));
     }
 
     /** A holder has checked its files at its start, but may have been running since before the histories parted. */

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.WaitNotices;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Parameters;
         footer = {"", "Nothing is lost. If the command is interrupted, give it again, for either site."})
 public final class MoveCommand extends WitnessChanger {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration ARCHIVES_PATIENCE = Duration.ofMinutes(2);
     private static final Duration SESSIONS_PATIENCE = Duration.ofHours(1);
     private static final Duration ASK_AGAIN = Duration.ofMillis(500);
 
@@ -35,6 +37,7 @@ public final class MoveCommand extends WitnessChanger {
                         .toList(),
                 PATIENCE,
                 () -> {});
+        awaitArchives(cluster, site);
         venue().operator().close(); // A wrong password must not leave the venue half moved.
 
         List<String> sequencers =
@@ -48,6 +51,18 @@ public final class MoveCommand extends WitnessChanger {
         awaitSessions(cluster);
         out().printf("%s is the venue, and the other site stands by.%n", siteName);
         return 0;
+    }
+
+    /** A snapshotter is ready while it has yet to go back for a gap, and the venue's responses would be missing meanwhile. */
+    private void awaitArchives(Cluster cluster, ClusterConfig site) {
+        Await.until(
+                "the archives of " + siteName,
+                ARCHIVES_PATIENCE,
+                new WaitNotices(err()),
+                () -> cluster.statuses(site.nodes(NodeRole.SNAPSHOTTER)).stream()
+                        .filter(status -> !status.ready() || status.number("archive_replayable_gaps") > 0)
+                        .findFirst()
+                        .map(status -> status.name() + " still lacks responses that the venue keeps"));
     }
 
     private void awaitSessions(Cluster cluster) {
