@@ -32,8 +32,8 @@ import meridian.stream.log.StreamSize;
  * <ul>
  *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that is past the retention period, once snapshots
  *       and two archives safely replace it.
- *   <li>A stand-in holds those that too few snapshotters hold, so that each is on two disks while one is away, and the oldest.
- *   <li>Every replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
+ *   <li>A stand-in holds those that too few snapshotters hold, so that each is on two disks while one is away.
+ *   <li>Every replica holds one to start from, in reserve, and the oldest. While all snapshotters are away, the matching replicas do
  *       their part, but drop no history.
  * </ul>
  */
@@ -76,6 +76,7 @@ public final class SnapshotKeeper {
     private long roundsWithoutSnapshotters;
     private long lastChange;
     private boolean startIsMirrored;
+    private boolean mirrorsStart;
     private volatile boolean disksAreLow;
     private volatile long newestHeld;
     private volatile boolean hasRoom;
@@ -129,6 +130,8 @@ public final class SnapshotKeeper {
         long round = rounds++;
         // With a period of a few snapshots, as in a benchmark, the start would have to be copied all the time.
         startIsMirrored = storage.retentionSeconds() > node.cluster().get(Setting.SNAPSHOT_EVERY_S);
+        // Until a whole period has passed, the stream begins with the first record.
+        mirrorsStart = startIsMirrored && (sources.isStandIn() || oldestRecord > 1 || storage.keepFromSecond() > 0);
         sources.runInBackground(() -> {
                     if (round % ROUNDS_PER_CHECK == 0) {
                         check.checkSome(oldestRecord);
@@ -263,7 +266,7 @@ public final class SnapshotKeeper {
         if (renews) {
             wanted.add(survey.newest());
         }
-        Set<Long> starts = startIsMirrored && sources.isStandIn() ? startsToMirror(copies, oldestRecord) : Set.of();
+        Set<Long> starts = mirrorsStart ? startsToMirror(copies, oldestRecord) : Set.of();
         wanted.addAll(starts);
         LongPredicate due = sequence -> scarceRounds >= patience || (renews && sequence == survey.newest());
         // One of each in a round, or frequent renewals would leave no turn for the oldest.
