@@ -54,14 +54,10 @@ def promote(trial: Any, cluster: Any) -> None:
     trial.hold(10)
     for node in east:
         node.may_exit = True
-    trial.network.heal_but_for(CLIENTS)
-    for node in east:
-        if not node.process:
-            node.start()
+    cluster.mend()
     for _ in range(2):
         trial.hold(5)
         cluster.await_ready()
-    cluster.mend()
     trial.remarks.append(command(trial, "lost", *(found for node in east for found in node.directory.glob("abandoned")), "--to", trial.record / "lost").strip())
 
 
@@ -71,14 +67,13 @@ def site_destroyed(trial: Any, cluster: Any, network: Any) -> None:
     network.part(cluster("west"), east := others(cluster, cluster("west")))
     trial.hold(0.1)
     cluster.kill(east)
-    network.part([CLIENTS], east)
     trial.hold(6)
     promote(trial, cluster)
 
 
 @act()
 def site_cut_off_and_closed(trial: Any, cluster: Any, network: Any) -> None:
-    """It is closed to clients but never stops, so it still has a leader when it meets the new site."""
+    """It is closed to clients but never stops, so it has a leader and sequences on. Later it is opened to the new site and to clients at once."""
     network.part(cluster("west"), east := others(cluster, cluster("west")))
     network.part([CLIENTS], east)
     network.drop([DRIVER], east)

@@ -10,6 +10,9 @@ import meridian.protocol.version.ClusterVersions;
 
 /** What a running process offers to the role inside it. */
 public interface Node {
+    /** So many that no leader of a superseded site has a later term than the new site's first. */
+    long TERMS_PER_PROMOTION = 1_000_000_000L;
+
     ClusterConfig cluster();
 
     /** The nodes that this one works with. It depends on none at another site, so a standby cannot hold the venue up. */

@@ -11,16 +11,21 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A client's sockets, and listening ports with their {@link PortLimits}, on the same event loop. */
 public final class NettyNetwork extends NettyClientNetwork implements Network {
+    public static final Supplier<CompletableFuture<Boolean>> ADMIT_ALL = () -> CompletableFuture.completedFuture(true);
+
     private final Predicate<InetAddress> inCluster;
     private final Set<ServerChannel> listeners = new HashSet<>();
 
     private PeerHandshake.Identity identity = PeerHandshake.Identity.OF_A_TOOL;
+    private Supplier<CompletableFuture<Boolean>> admission = ADMIT_ALL;
     private Lz4Frames lz4Frames;
 
     /** For a tool. A node's networks come from {@link meridian.platform.Node#newNetwork}. */
@@ -58,6 +63,12 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
     /** To be called before the first link is made. */
     public NettyNetwork of(PeerHandshake.Identity cluster) {
         identity = cluster;
+        return this;
+    }
+
+    /** Nothing is read from a client's connection until this has said that it may be served. */
+    public NettyNetwork admitting(Supplier<CompletableFuture<Boolean>> mayBeServed) {
+        admission = mayBeServed;
         return this;
     }
 
@@ -104,7 +115,10 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
                 : PortLimits.forClients(loop(), handler::freePlaces, handler::knows);
         int acceptsPerPoll = wire == Wire.PEER ? PortLimits.ACCEPTS_PER_POLL : PortLimits.CLIENT_ACCEPTS_PER_POLL;
         Acceptor.install(
-                listener, acceptsPerPoll, (accepted, from) -> accept(accepted, address, from, limits, wire, handler));
+                listener,
+                acceptsPerPoll,
+                (accepted, from) ->
+                        onceAdmitted(accepted, wire, () -> accept(accepted, address, from, limits, wire, handler)));
         EventLoopGroup group = loop();
         group.register(listener);
         return () -> {
@@ -115,6 +129,16 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
                 }
             }
         };
+    }
+
+    private void onceAdmitted(Channel channel, Wire wire, Runnable accept) {
+        CompletableFuture<Boolean> verdict = (wire == Wire.PEER ? ADMIT_ALL : admission).get();
+        if (verdict.getNow(false)) {
+            accept.run();
+        } else {
+            Runnable refuse = channel.unsafe()::closeForcibly;
+            verdict.thenAcceptAsync(admitted -> (admitted ? accept : refuse).run(), loop());
+        }
     }
 
     private void accept(

@@ -12,6 +12,7 @@ final class LeadingSite {
     private final Node node;
     private final boolean hasStandby;
     private long term;
+    private long ownSitesTerm = Long.MAX_VALUE;
     private long heardNanos;
     private volatile boolean standsBy;
 
@@ -37,6 +38,14 @@ final class LeadingSite {
     }
 
     private synchronized void follow(NodeConfig leader, long itsTerm, long nowNanos) {
+        if (leader.sharesASiteWith(node.config())) {
+            ownSitesTerm = itsTerm;
+        } else if (node.config().isFrontEnd()
+                && itsTerm / Node.TERMS_PER_PROMOTION > ownSitesTerm / Node.TERMS_PER_PROMOTION) {
+            // It must neither pass on more of the lost history, nor give the new leader what was sent in it.
+            node.halt("the other site has been promoted, and " + leader.name()
+                    + " leads. Start this front end again, and it will follow");
+        }
         if (itsTerm >= term || nowNanos - heardNanos > OUTRANKS_NANOS) {
             term = itsTerm;
             heardNanos = nowNanos;

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
@@ -65,6 +66,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final NodeIdentity identity;
     private final LeadingSite leadingSite;
     private final ClusterConfig site;
+    private volatile Supplier<CompletableFuture<Boolean>> admission = NettyNetwork.ADMIT_ALL;
     private volatile boolean isolated;
     private volatile boolean started;
     private volatile boolean stopping;
@@ -165,6 +167,11 @@ public final class LiveNode implements Node, AutoCloseable {
         return diskRoom;
     }
 
+    /** For the networks that are made from now on. See {@link NettyNetwork#admitting}. */
+    public void admitClientsBy(Supplier<CompletableFuture<Boolean>> mayBeServed) {
+        admission = mayBeServed;
+    }
+
     /** Says that the role has registered all its conditions of readiness. */
     public void markStarted() {
         started = true;
@@ -252,7 +259,9 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public Network newNetwork() {
-        return new NettyNetwork(tls, this::isolated, forwarding, forwarding::isInCluster).of(identity);
+        return new NettyNetwork(tls, this::isolated, forwarding, forwarding::isInCluster)
+                .of(identity)
+                .admitting(admission);
     }
 
     @Override

@@ -91,7 +91,7 @@ class StrandedTest {
         });
     }
 
-    private static <T> T stub(Class<T> type, InvocationHandler handler) {
+    static <T> T stub(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

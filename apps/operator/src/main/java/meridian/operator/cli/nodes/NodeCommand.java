@@ -27,6 +27,7 @@ import meridian.platform.disk.DirectoryInUse;
 import meridian.platform.disk.LinkedBackup;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.version.KnownVersions;
+import meridian.stream.ingress.SiteWatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -98,6 +99,9 @@ public final class NodeCommand extends ClusterCommand {
         Console.serve(cluster, node);
         node.admin().action("readdress", parameters -> readdress(node, actions, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+        if (config.isFrontEnd() && cluster.hasStandby()) {
+            node.admitClientsBy(SiteWatch.start(node)::admit);
+        }
         if (config.has(NodeRole.HISTORY)) {
             HistoryRole.start(node, DatabaseFile.read(DatabaseFile.beside(target.file())));
         } else {
