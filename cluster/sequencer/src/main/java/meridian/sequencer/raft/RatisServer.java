@@ -59,6 +59,7 @@ public final class RatisServer implements AutoCloseable {
     private final AtomicLong calls = new AtomicLong();
     private final OneShort oneShort = new OneShort();
     private volatile DiskLog log;
+    private volatile boolean holdsInput;
 
     private RatisServer(RaftServer server, RaftGroupId groupId, Hooks hooks) throws IOException {
         this.server = server;
@@ -136,7 +137,12 @@ public final class RatisServer implements AutoCloseable {
      */
     public long readyLeaderTerm() {
         long term = term();
-        return leads() && log.hasCommittedIn(term) && term() == term ? term : ReplicatedLog.NOT_LEADING;
+        return !holdsInput && leads() && log.hasCommittedIn(term) && term() == term ? term : ReplicatedLog.NOT_LEADING;
+    }
+
+    /** Meanwhile it takes no input, even if it leads. */
+    public void holdInput(boolean held) {
+        holdsInput = held;
     }
 
     /** 0 if none is known. */

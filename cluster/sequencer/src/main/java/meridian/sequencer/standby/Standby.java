@@ -3,6 +3,7 @@ package meridian.sequencer.standby;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
@@ -11,6 +12,7 @@ import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
@@ -26,6 +28,9 @@ public final class Standby {
 
     private static final long FIRST_ROUNDS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A command that is interrupted must not stop the venue for good. */
+    private static final long HOLD_NANOS = TimeUnit.MINUTES.toNanos(2);
+
     private final Node node;
     private final RaftMember raft;
     private final RejoinGuard guard;
@@ -38,6 +43,11 @@ public final class Standby {
     private volatile boolean hearsLeader;
     private volatile long leaderHeardNanos;
     private volatile boolean standsBy;
+    private volatile long heldUntilNanos;
+
+    /** The log that takes no input until then. A promotion opens another. */
+    private volatile RatisServer heldLog;
+
     private volatile String trouble = "";
 
     /** Guarded by this. */
@@ -53,13 +63,41 @@ public final class Standby {
         leaderHeardNanos = node.clock().nanoTime() - LEADERLESS_NANOS;
         standsBy =
                 node.cluster().hasStandby() && !numbers.isEmpty() && underWay().isEmpty();
+        node.admin().fact("promoted_after", this::promotedAfter);
+        node.admin().action("hold-for-promotion", parameters -> hold());
+    }
+
+    /** The last record that outlived the newest promotion, or 0 if there has been none. */
+    private long promotedAfter() {
+        return applier.timelines().all().stream()
+                .filter(timeline -> timeline.id() < 0)
+                .mapToLong(timeline -> timeline.firstSequence() - 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** Stops the stream of a site that has the lead but not yet the witnesses, so that it can be promoted like any other. */
+    private Map<String, Long> hold() {
+        heldUntilNanos = node.clock().nanoTime() + HOLD_NANOS;
+        heldLog = raft.server();
+        return Map.of("seconds", TimeUnit.NANOSECONDS.toSeconds(HOLD_NANOS));
+    }
+
+    private boolean isHeld() {
+        RatisServer log = heldLog;
+        return log != null && log == raft.server() && node.clock().nanoTime() - heldUntilNanos < 0;
     }
 
     /** @param heard this member's own report, and its peers' recent ones */
     public void review(List<Report> heard, long nowNanos) {
+        if (heldLog != null) {
+            heldLog.holdInput(nowNanos - heldUntilNanos < 0);
+        }
         Optional<Report> leader =
                 heard.stream().filter(report -> report.is(Flag.LEADS)).max(Comparator.comparingLong(Report::term));
-        hearsLeader = leader.isPresent();
+        hearsLeader = leader.filter(
+                        report -> !isHeld() || node.site().node(report.id()).isEmpty())
+                .isPresent();
         if (leader.isEmpty()) {
             return;
         }
@@ -78,6 +116,7 @@ public final class Standby {
             catchingUp = true;
             Report follower = heard.stream()
                     .filter(report -> members.contains(report.id())
+                            && report.last().term() == leader.get().term()
                             && report.is(Flag.CURRENT)
                             && report.is(Flag.TRUSTED)
                             && !report.is(Flag.LEADS))
@@ -136,7 +175,10 @@ public final class Standby {
     public Promotion plan() throws IOException {
         requireNoLeader();
         List<Integer> members = raft.membership().everybody();
-        if (!raft.last().equals(Position.NONE)
+        // One that was down during a move has only heard of it, since nobody feeds its log any more.
+        if (!standsBy
+                && !isHeld()
+                && !raft.last().equals(Position.NONE)
                 && !members.isEmpty()
                 && members.stream().allMatch(id -> node.site().node(id).isPresent())) {
             throw new IOException("by its log, its site is the venue already: see docs/runbooks/lost-quorum.md");

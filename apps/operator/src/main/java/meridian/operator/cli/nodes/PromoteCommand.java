@@ -2,14 +2,18 @@ package meridian.operator.cli.nodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
@@ -40,6 +44,11 @@ public final class PromoteCommand extends ClusterCommand {
     /** Long enough for the site's relays to have taken from each other what only one of them had. */
     private static final Duration SETTLING = Duration.ofSeconds(2);
 
+    /** How long the other sequencers are waited for once a majority has answered. */
+    private static final Duration FOR_THE_REST = Duration.ofSeconds(5);
+
+    private static final String UNFINISHED = "the promotion is unfinished, so give the command again";
+
     @Parameters(paramLabel = "SITE", description = "The site that is to take over.")
     private String siteName;
 
@@ -60,13 +69,13 @@ public final class PromoteCommand extends ClusterCommand {
         cluster = target.cluster();
         site = cluster.site(siteName);
         Optional<NodeStatus> leader = cluster.leader();
-        if (leader.isPresent() && leader.get().node().site().equals(siteName)) {
-            out().printf(
-                            "%s is the venue already: %s leads, in timeline %s.%n",
-                            siteName, leader.get().name(), leader.get().text("timeline"));
+        boolean ledFromHere =
+                leader.filter(status -> status.node().site().equals(siteName)).isPresent();
+        if (ledFromHere && !needsOtherSitesWitnesses(leader.get())) {
+            reportAgain(leader.get());
             return 0;
         }
-        if (leader.isPresent()) {
+        if (leader.isPresent() && (!ledFromHere || otherSitesWitnessesAnswer())) {
             throw new OperatorException(
                     "nothing was done, because " + leader.get().name() + " still leads. 'meridian move " + siteName
                             + "' moves a venue that runs, and loses nothing");
@@ -76,17 +85,53 @@ public final class PromoteCommand extends ClusterCommand {
                     "nothing was done. " + siteName + " has the records up to " + Collections.max(relayEnds())
                             + ". Make sure that the other site can take no order, even if it is only cut off from here, and then add --old-site-is-stopped");
         }
+        if (ledFromHere) {
+            askAMajority("hold-for-promotion", Map.of(), UNFINISHED);
+        }
         awaitStillRelays();
         Promotion promotion = promote();
-        out().printf(
-                        "Every record up to %d stands. Records from %d on may be lost.%n",
-                        promotion.lastSequence(), promotion.lastSequence() + 1);
-        out().flush();
-        awaitOutput(promotion);
+        reportLoss(promotion.lastSequence());
+        awaitOutput(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
         out().printf(
                         "%s is the venue, in timeline %s. Its books take only cancels until you give 'meridian resume'.%n",
                         siteName, Timelines.nameOf(promotion.timelineId()));
         return 0;
+    }
+
+    /** As in the middle of a move. Replicas that have yet to reach a promotion's record still name the old witnesses. */
+    private boolean needsOtherSitesWitnesses(NodeStatus leader) {
+        List<Integer> witnesses = NodeStatus.witnessIds(cluster.statuses(site.replicas()).stream()
+                .filter(replica -> replica.sequence() > leader.number("promoted_after"))
+                .toList());
+        long own = witnesses.stream().filter(id -> site.node(id).isPresent()).count();
+        return !witnesses.isEmpty() && 2 * own <= witnesses.size();
+    }
+
+    private boolean otherSitesWitnessesAnswer() {
+        List<NodeStatus> replicas = cluster.statuses(cluster.config().nodes(NodeRole.MATCHING));
+        return 2
+                        * replicas.stream()
+                                .filter(replica -> replica.witnesses() && replica.ready())
+                                .count()
+                > NodeStatus.witnessIds(replicas).size();
+    }
+
+    /** An earlier command may have been interrupted before it said this. */
+    private void reportAgain(NodeStatus leader) {
+        out().printf(
+                        "%s is the venue already: %s leads, in timeline %s.%n",
+                        siteName, leader.name(), leader.text("timeline"));
+        long lastKept = leader.number("promoted_after");
+        if (lastKept > 0) {
+            out().println("The last promotion put the books into cancel-only, until 'meridian resume'.");
+            reportLoss(lastKept);
+            awaitOutput(leader.text("timeline"), lastKept);
+        }
+    }
+
+    private void reportLoss(long lastKept) {
+        out().printf("Every record up to %d stands. Records from %d on may be lost.%n", lastKept, lastKept + 1);
+        out().flush();
     }
 
     private void awaitStillRelays() {
@@ -103,46 +148,70 @@ public final class PromoteCommand extends ClusterCommand {
                 .toList();
     }
 
-    /** Nothing changes until a majority has said that it can. */
+    /** Nothing changes until a majority has said that it can. One sequencer goes first, and so decides between commands that overlap. */
     private Promotion promote() {
-        List<JsonNode> plans = askAMajority("plan-promotion", Map.of(), "nothing was done");
+        Map<NodeConfig, JsonNode> plans = askAMajority("plan-promotion", Map.of(), "nothing was done");
+        Promotion promotion = chooseBy(plans.values());
+        try {
+            cluster.action(plans.keySet().iterator().next(), "promote", parametersOf(promotion));
+        } catch (OperatorException overtaken) {
+            promotion = chooseBy(
+                    askAMajority("plan-promotion", Map.of(), UNFINISHED).values());
+        }
+        askAMajority("promote", parametersOf(promotion), UNFINISHED);
+        return promotion;
+    }
+
+    private Map<String, String> parametersOf(Promotion promotion) {
+        Map<String, String> parameters = new HashMap<>(promotion.fields());
+        parameters.put("reason", reason);
+        return parameters;
+    }
+
+    private static Promotion chooseBy(Collection<JsonNode> plans) {
         Promotion fresh = plans.stream()
                 .map(PromoteCommand::promotionIn)
                 .reduce(Promotion::reaching)
                 .orElseThrow()
                 .renamed();
         // One that was given up, and that the stream has since gone beyond, must not be finished now.
-        Promotion promotion = plans.stream()
+        return plans.stream()
                 .filter(plan -> plan.path("under_way").asBoolean())
                 .map(PromoteCommand::promotionIn)
                 .filter(begun -> begun.lastSequence() == fresh.lastSequence())
                 .findFirst()
                 .orElse(fresh);
-        Map<String, String> parameters = new HashMap<>(promotion.fields());
-        parameters.put("reason", reason);
-        askAMajority("promote", parameters, "the promotion is unfinished, so give the command again");
-        return promotion;
     }
 
     private static Promotion promotionIn(JsonNode plan) {
         return Promotion.of(name -> plan.path("promotion").path(name).asText());
     }
 
-    private List<JsonNode> askAMajority(String action, Map<String, String> parameters, String otherwise) {
+    /** The answers are in the cluster file's order. */
+    private Map<NodeConfig, JsonNode> askAMajority(String action, Map<String, String> parameters, String otherwise) {
         List<NodeConfig> sequencers = site.nodes(NodeRole.SEQUENCER);
-        List<CompletableFuture<JsonNode>> asked = sequencers.stream()
-                .map(sequencer -> CompletableFuture.supplyAsync(
+        Map<NodeConfig, CompletableFuture<JsonNode>> asked = new LinkedHashMap<>();
+        sequencers.forEach(sequencer -> asked.put(
+                sequencer,
+                CompletableFuture.supplyAsync(
                         () -> cluster.action(sequencer, action, parameters),
-                        task -> new Daemons(action).newThread(task).start()))
-                .toList();
-        List<JsonNode> answers = new ArrayList<>();
-        for (CompletableFuture<JsonNode> answer : asked) {
+                        task -> new Daemons(action).newThread(task).start())));
+        AtomicInteger agreed = new AtomicInteger();
+        asked.values()
+                .forEach(answer -> answer.thenRun(() -> {
+                    if (2 * agreed.incrementAndGet() > sequencers.size()) {
+                        asked.values().forEach(other -> other.orTimeout(FOR_THE_REST.toSeconds(), TimeUnit.SECONDS));
+                    }
+                }));
+        Map<NodeConfig, JsonNode> answers = new LinkedHashMap<>();
+        asked.forEach((sequencer, answer) -> {
             try {
-                answers.add(answer.join());
+                answers.put(sequencer, answer.join());
             } catch (CompletionException e) {
-                err().println("Warning: " + e.getCause().getMessage());
+                err().println("Warning: "
+                        + Objects.requireNonNullElse(e.getCause().getMessage(), sequencer.name() + " does not answer"));
             }
-        }
+        });
         if (2 * answers.size() <= sequencers.size()) {
             throw new OperatorException("only " + answers.size() + " of the " + sequencers.size() + " sequencers of "
                     + siteName + " can take over; " + otherwise);
@@ -150,17 +219,14 @@ public final class PromoteCommand extends ClusterCommand {
         return answers;
     }
 
-    private void awaitOutput(Promotion promotion) {
-        String timeline = Timelines.nameOf(promotion.timelineId());
+    private void awaitOutput(String timeline, long lastKept) {
         Await.until(siteName + " to give output", PATIENCE, new WaitNotices(err()), () -> {
             List<NodeStatus> statuses = cluster.statuses(site.nodes());
             boolean leads = statuses.stream()
                     .anyMatch(
                             status -> status.leads() && status.text("timeline").equals(timeline));
             boolean certifies = statuses.stream()
-                    .anyMatch(status -> status.witnesses()
-                            && status.ready()
-                            && status.number("certified") > promotion.lastSequence());
+                    .anyMatch(status -> status.witnesses() && status.ready() && status.number("certified") > lastKept);
             boolean replicaIsDown =
                     statuses.stream().anyMatch(status -> status.node().isReplica() && !status.answered());
             String advice =

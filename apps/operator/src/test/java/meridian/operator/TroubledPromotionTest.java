@@ -1,0 +1,91 @@
+package meridian.operator;
+
+import static meridian.operator.TwoSites.EAST;
+import static meridian.operator.TwoSites.PATIENCE;
+import static meridian.operator.TwoSites.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.platform.NodeConfig;
+import meridian.sequencer.standby.Promotion;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(900)
+class TroubledPromotionTest {
+    private TwoSites sites;
+
+    @BeforeEach
+    void openBothSites(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        sites = TwoSites.small(directory);
+    }
+
+    @AfterEach
+    void stopEverything() {
+        CloseHelper.close(sites);
+    }
+
+    @Test
+    void aSiteThatHasTheLeadButNotTheWitnessesTakesOverAndLosesNothing() {
+        sites.succeed(EAST, "members --set west-sequencer-1,west-sequencer-2,west-sequencer-3");
+        sites.startUntilReady(WEST);
+        sites.succeed(WEST, "deposit 11 5 USD --reference before");
+        sites.kill(EAST);
+
+        assertThat(sites.promote(WEST)).contains("west is the venue, in timeline");
+
+        sites.startUntilReady(WEST);
+        sites.succeed(WEST, "reference before");
+        sites.succeed(WEST, "deposit 11 5 USD --reference after");
+    }
+
+    @Test
+    void aSequencerThatSleptThroughAMoveTakesPartInAPromotion() {
+        String sleeper = sites.status("east-sequencer-1").leads() ? "east-sequencer-2" : "east-sequencer-1";
+        sites.at(EAST).process(sleeper).kill();
+        sites.startUntilReady(WEST);
+        sites.succeed(WEST, "move west");
+        sites.startUntilReady(EAST);
+        sites.kill(WEST);
+        sites.at(EAST).process("east-sequencer-3").kill();
+
+        assertThat(sites.promote(EAST)).contains("east is the venue, in timeline");
+    }
+
+    @Test
+    void aPromotionThatHasLostIsGivenUpAndTheCommandRepeatsTheWinnersNumber() {
+        sites.kill(EAST);
+        Cluster cluster = sites.at(WEST).cluster();
+        NodeConfig alone = cluster.node("west-sequencer-3");
+        Await.until(
+                "the lead to lapse",
+                PATIENCE,
+                () -> Await.unless(
+                        cluster.status(alone).whyNotReady().orElse("").contains("hears no leader"), "it has not"));
+        var plan = cluster.action(alone, "plan-promotion", Map.of()).path("promotion");
+        Map<String, String> rival = new HashMap<>(
+                Promotion.of(name -> plan.path(name).asText()).renamed().fields());
+        rival.put("reason", "another operator");
+        cluster.action(alone, "promote", rival);
+        Await.until(
+                "its checkpoint",
+                PATIENCE,
+                () -> Await.unless(cluster.status(alone).number("raft_applied") > 0, "it has none"));
+        sites.at(WEST).process(alone.name()).kill();
+
+        String stands = BackupScene.found("(Every record up to \\d+ stands)", sites.promote(WEST));
+
+        sites.startUntilReady(WEST);
+        assertThat(sites.promote(WEST)).contains("is the venue already", stands, "cancel-only");
+    }
+}
