@@ -148,7 +148,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
             }
         } catch (InsecureConnectionException e) {
             ending = new SessionException(e.getMessage(), e);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             ending = new SessionException("session " + config.sessionId() + " failed: " + e, e);
             LOG.error("{} failed", config, e);
         }

@@ -40,7 +40,7 @@ final class DutyThread implements AutoCloseable {
                     int work = duty.doWork(clock.nanoTime());
                     await(work > 0 ? 0 : duty.idleNanos());
                 }
-            } catch (RuntimeException | Error failure) {
+            } catch (Throwable failure) {
                 onFailure.accept(failure); // Before anything is closed, which could flush a broken duty's output.
             }
         }

@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import meridian.platform.config.FreePorts;
 import org.agrona.DirectBuffer;
+import org.agrona.LangUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -535,6 +536,20 @@ class NettyNetworkTest {
         server.say("one", "two");
         assertThatThrownBy(() -> pollUntil(() -> false)).hasMessage("the disk is full");
         server.say("three");
+
+        pollUntil(() -> client.heard.size() > 2);
+        assertThat(client.heard).containsExactly("open", "one", "close");
+    }
+
+    /** Kotlin, Scala and Groovy throw these from any method. */
+    @Test
+    void aCheckedExceptionIsNotTakenForABrokenSocket() {
+        connect(Wire.SOUP, Wire.SOUP);
+        IOException failure = new IOException("the disk is full");
+        client.afterFrame = link -> LangUtil.rethrowUnchecked(failure);
+        server.say("one", "two");
+
+        assertThatThrownBy(() -> pollUntil(() -> client.heard.size() > 2)).isSameAs(failure);
 
         pollUntil(() -> client.heard.size() > 2);
         assertThat(client.heard).containsExactly("open", "one", "close");

@@ -372,7 +372,7 @@ abstract class FramedLink extends BatchingLink {
             if (unread != null) {
                 reportFrames();
             }
-        } catch (RuntimeException | Error failure) {
+        } catch (Throwable failure) { // Other languages throw checked exceptions from any method.
             // Nobody knows how much of that frame was handled, so the next would follow a gap.
             close("its handler has thrown " + failure);
             throw failure;

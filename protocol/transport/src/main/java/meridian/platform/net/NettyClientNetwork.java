@@ -342,7 +342,7 @@ public class NettyClientNetwork implements ClientNetwork {
         mayReport = false;
         try {
             link.report();
-        } catch (RuntimeException | Error failure) {
+        } catch (Throwable failure) {
             handlerFailure = failure; // Netty would log it and carry on.
         }
         mayReport = true;
