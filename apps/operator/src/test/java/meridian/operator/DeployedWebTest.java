@@ -65,7 +65,8 @@ class DeployedWebTest {
     private Path install(Path venue) throws IOException {
         Path server = home.resolve("server");
         Files.createDirectories(server.resolve(AUTHORITY).getParent());
-        for (String file : List.of("cluster.toml", "api-keys.master", AUTHORITY.toString())) {
+        for (String file :
+                List.of("cluster.toml", "api-keys.master", AUTHORITY.toString(), "keys/authorities/revoked")) {
             Files.copy(venue.resolve(file), server.resolve(file));
         }
         Files.write(

@@ -252,6 +252,33 @@ class TlsTest {
                 .isEqualTo("drained");
     }
 
+    @Test
+    void neitherANodeNorAToolTalksToAClientsPortThatShowsARevokedKey() throws IOException {
+        Tls runningTool = ClusterTls.forClient(cluster);
+        assertThat(isEchoed(ClusterTls.forNode(cluster, "relay-2"), Wire.SOUP)).isTrue();
+        Caller connected = new Caller(1, 100);
+        try (Network network = new NettyNetwork(runningTool)) {
+            network.connect(server.config().serviceAddress(), Wire.SOUP, connected);
+            while (connected.echoes.isEmpty() && !Thread.currentThread().isInterrupted()) {
+                network.poll(1_000_000);
+            }
+
+            KeyMaker.revoke(cluster, "relay-1");
+
+            assertThat(isEchoed(ClusterTls.forNode(cluster, "relay-2"), Wire.SOUP))
+                    .isFalse();
+            assertThat(isEchoed(ClusterTls.forClient(cluster), Wire.SOUP)).isFalse();
+            while (!connected.closed && !Thread.currentThread().isInterrupted()) {
+                network.poll(1_000_000);
+            }
+            assertThat(connected.closed).isTrue();
+        }
+        Files.delete(keys.revocations());
+        assertThat(isEchoed(runningTool, Wire.SOUP)).isFalse();
+        assertThatThrownBy(() -> ClusterTls.forClient(cluster))
+                .hasMessageContaining(keys.revocations().toString());
+    }
+
     private int statusOfView(String name, String operator) throws IOException {
         HttpsURLConnection connection = open("/view/" + name, operator);
         try {

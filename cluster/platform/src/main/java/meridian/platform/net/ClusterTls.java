@@ -18,10 +18,7 @@ public final class ClusterTls {
     private ClusterTls() {}
 
     public static Tls forClient(ClusterConfig cluster) {
-        return cluster.keys()
-                .map(keys -> Tls.trusting(
-                        readable(keys.nodeAuthority().certificate()).toPath()))
-                .orElse(Tls.NONE);
+        return cluster.keys().map(keys -> new Tls(new ToolKeys(keys))).orElse(Tls.NONE);
     }
 
     /** For a tool that borrows a node's key. It has that node's rights, and does not follow the files. */

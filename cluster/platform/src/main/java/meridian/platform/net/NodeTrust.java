@@ -38,9 +38,7 @@ record NodeTrust(
     public int identify(X509Certificate certificate, InetSocketAddress port, boolean calls)
             throws CertificateException {
         NodeConfig peer = members.get(certificate.getSubjectX500Principal());
-        if (revoked.contains(certificate.getSerialNumber())) {
-            throw refusal(certificate, "is revoked");
-        }
+        requireUnrevoked(certificate);
         if (peer == null) {
             throw refusal(certificate, "is not in this node's cluster file");
         }
@@ -48,6 +46,13 @@ record NodeTrust(
             throw refusal(certificate, "has no right to " + (calls ? "call" : "answer") + " at port " + port.getPort());
         }
         return peer.id();
+    }
+
+    @Override
+    public void requireUnrevoked(X509Certificate certificate) throws CertificateException {
+        if (revoked.contains(certificate.getSerialNumber())) {
+            throw refusal(certificate, "is revoked");
+        }
     }
 
     @Override

@@ -213,7 +213,7 @@ final class TlsLayer {
             link.network.handshakes().onSecured(link, System.nanoTime());
         }
         cancelDeadline();
-        if (link.wire == Wire.PEER) {
+        if (link.wire == Wire.PEER || !link.accepted) {
             try {
                 peerCertificate = (X509Certificate) records.session().getPeerCertificates()[0];
                 checkPeer();
@@ -256,8 +256,10 @@ final class TlsLayer {
     /** Ends a link to a node whose key does not count, or does so no longer. */
     void checkPeer() {
         try {
-            if (peerCertificate != null) {
+            if (peerCertificate != null && link.wire == Wire.PEER) {
                 peerId = link.network.tls().trust().identify(peerCertificate, port, link.accepted);
+            } else if (peerCertificate != null) {
+                link.network.tls().trust().requireUnrevoked(peerCertificate);
             }
         } catch (CertificateException refusal) {
             link.close(refusal.getMessage());
@@ -265,7 +267,9 @@ final class TlsLayer {
     }
 
     boolean hasRetiredKey() {
-        return peerCertificate != null && !link.network.tls().trust().trustsSignerOf(peerCertificate);
+        return link.wire == Wire.PEER
+                && peerCertificate != null
+                && !link.network.tls().trust().trustsSignerOf(peerCertificate);
     }
 
     int peerId() {

@@ -25,6 +25,9 @@ interface Trust {
         return Link.UNPROVEN;
     }
 
+    /** A trader has no list of revoked keys. */
+    default void requireUnrevoked(X509Certificate server) throws CertificateException {}
+
     /** The handshake checked the signature, but perhaps against an authority that has been retired since. */
     default boolean trustsSignerOf(X509Certificate peer) {
         return true;
