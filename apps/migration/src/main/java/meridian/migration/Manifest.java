@@ -42,13 +42,9 @@ record Manifest(String node, List<String> oldFiles, List<String> newFiles) {
         SharedDisk.replace(directory.resolve(FILE), text.toString().getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Whether every new file is still in a node's directory as it was written. A sequencer that has voted has changed one. */
-    boolean isUnusedIn(Path directory) throws IOException {
-        List<Path> present = newFiles.stream()
-                .map(line -> directory.resolve(line.substring(line.indexOf(' ') + 1)))
-                .filter(Files::isRegularFile)
-                .toList();
-        return describe(directory, present).equals(newFiles);
+    /** Whether these entries of a directory hold just what the migration wrote, with nothing changed, removed or added. */
+    static boolean coversAll(Path directory, List<Path> entries) throws IOException {
+        return Files.exists(directory.resolve(FILE)) && read(directory).newFiles.equals(newFilesIn(directory, entries));
     }
 
     static List<String> oldFilesIn(Path directory) throws IOException {
@@ -56,10 +52,14 @@ record Manifest(String node, List<String> oldFiles, List<String> newFiles) {
     }
 
     static List<String> newFilesIn(Path directory) throws IOException {
+        return newFilesIn(directory, List.of(directory));
+    }
+
+    private static List<String> newFilesIn(Path directory, List<Path> entries) throws IOException {
         return describe(
                 directory,
                 FileTrees.filesUnder(directory).stream()
-                        .filter(file -> !file.endsWith(FILE))
+                        .filter(file -> !file.endsWith(FILE) && entries.stream().anyMatch(file::startsWith))
                         .toList());
     }
 

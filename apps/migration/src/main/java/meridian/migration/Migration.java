@@ -212,10 +212,13 @@ public final class Migration {
     /** Gives the cluster back to the old release, from any point. */
     public void undo(boolean losingNewRecords) throws IOException {
         try (FileChannel lock = lock()) {
-            for (NodeDirectory directory : directories()) {
+            directories().forEach(NodeDirectory::requireStopped);
+            List<NodeDirectory> migrated =
+                    migratedNodes().stream().map(this::directoryOf).toList();
+            for (NodeDirectory directory : migrated) {
                 directory.requireReadyToSwitchBack(losingNewRecords);
             }
-            for (NodeDirectory directory : directories()) {
+            for (NodeDirectory directory : migrated) {
                 directory
                         .switchBack(losingNewRecords)
                         .ifPresent(aside -> progress.accept("Newer files are kept in " + aside));
@@ -227,6 +230,13 @@ public final class Migration {
             }
             restoreClusterFile();
         }
+    }
+
+    /** Nodes may have been added and removed since. The old release will run those of its own cluster file. */
+    private List<OldNode> migratedNodes() throws IOException {
+        return Files.exists(oldClusterFile) && Files.notExists(newClusterFile)
+                ? OldNode.listedIn(oldClusterFile)
+                : nodes;
     }
 
     private void restoreClusterFile() throws IOException {

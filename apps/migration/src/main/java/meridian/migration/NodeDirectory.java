@@ -146,6 +146,7 @@ public final class NodeDirectory {
         }
         if (Files.exists(oldInPart)) {
             requireStopped(); // One that was starting has read the marker already.
+            DirectoryInUse.forget(directory);
             moveAll(history(), oldInPart);
             move(oldInPart, old);
         }
@@ -174,18 +175,18 @@ public final class NodeDirectory {
         replace(marker, DataFormat.CURRENT + "\n");
     }
 
-    /** Whether the new release has changed what the migration wrote, so that going back may lose records. */
+    /** Even a node that has written nothing, such as a front end, could not follow the others again once it has gone back. */
     boolean hasRunSinceTheSwitch() throws IOException {
-        return hasSwitched()
-                && Files.exists(directory.resolve(Manifest.FILE))
-                && !Manifest.read(directory).isUnusedIn(directory);
+        return hasSwitched() && (DirectoryInUse.wasMarked(directory) || !Manifest.coversAll(directory, newEntries()));
     }
 
     /** Changes nothing. */
     void requireReadyToSwitchBack(boolean losingNewRecords) throws IOException {
         requireStopped();
         if (hasBegunToSwitch() && Files.notExists(old.resolve(LEFT_IN_PLACE)) && Files.notExists(oldInPart)) {
-            throw new MigrationException(directory + " has no old files to go back to: " + old + " is missing");
+            throw new MigrationException(
+                    directory + " has no old files to go back to: " + old
+                            + " is missing. If only this node has had an empty disk since the migration, move its directory away, and the old release will fill it again");
         }
         if (!losingNewRecords && hasRunSinceTheSwitch()) {
             throw new MigrationException(
@@ -197,6 +198,7 @@ public final class NodeDirectory {
     /** Gives the directory back to the old release. New files that may have been used are kept, and it returns where. */
     public Optional<Path> switchBack(boolean losingNewRecords) throws IOException {
         requireReadyToSwitchBack(losingNewRecords);
+        boolean hadSwitched = hasSwitched();
         if (hasBegunToSwitch()) {
             if (Files.exists(old)) {
                 setNewFilesAside();
@@ -206,8 +208,9 @@ public final class NodeDirectory {
             move(oldInPart.resolve(MARKER), directory.resolve(MARKER));
         }
         FileTrees.delete(oldInPart);
-        if (Files.exists(staged.resolve(Manifest.FILE))
-                && !Manifest.read(staged).isUnusedIn(staged)) {
+        // Files without a manifest are an unfinished preparation, unless they have just been a node's own.
+        if ((hadSwitched || Files.exists(staged.resolve(Manifest.FILE)))
+                && !Manifest.coversAll(staged, FileTrees.list(staged))) {
             Path aside = directory.resolve("format-" + DataFormat.CURRENT + ".undone-" + System.currentTimeMillis());
             move(staged, aside);
             return Optional.of(aside);
@@ -217,16 +220,18 @@ public final class NodeDirectory {
     }
 
     private void setNewFilesAside() throws IOException {
-        Set<String> staying = new HashSet<>(Files.readAllLines(old.resolve(LEFT_IN_PLACE)));
-        staying.addAll(List.of(MARKER, OLD, DataFormat.MIGRATING));
         OwnerOnly.directory(staged);
         SharedDisk.forceDirectory(directory);
         afterEachChange.run();
-        moveAll(
-                FileTrees.list(directory).stream()
-                        .filter(entry -> !staying.contains(entry.getFileName().toString()))
-                        .toList(),
-                staged);
+        moveAll(newEntries(), staged);
+    }
+
+    private List<Path> newEntries() throws IOException {
+        Set<String> staying = new HashSet<>(Files.readAllLines(old.resolve(LEFT_IN_PLACE)));
+        staying.addAll(List.of(MARKER, OLD, DataFormat.MIGRATING));
+        return FileTrees.list(directory).stream()
+                .filter(entry -> !staying.contains(entry.getFileName().toString()))
+                .toList();
     }
 
     /** Those of the old files that lie elsewhere. The new ones will not. */

@@ -210,6 +210,52 @@ class MigrationFaultsTest {
     }
 
     @Test
+    void everyNodeThatHasRunRefusesToGoBackEvenIfItHasWrittenNothing() throws Exception {
+        migrate();
+        Map<Path, Integer> migrated = contents();
+
+        for (OldNode node : OldNode.listedIn(venue.resolve("cluster.toml"))) {
+            DirectoryInUse.mark(node.directory()).close();
+            assertThat(Shell.on(venue, "migrate --undo --node-directory " + node.directory())
+                            .output())
+                    .contains("--lose-new-records");
+        }
+
+        assertThat(contents()).isEqualTo(migrated);
+    }
+
+    @Test
+    void filesThatWereOnlyAddedCountAsNewAndAreKept() throws IOException {
+        migrate();
+        Path replica = venue.resolve("risk-1");
+        Files.writeString(replica.resolve("snapshots/later.snapshot"), "a later state");
+
+        assertThat(Shell.on(venue, "migrate --undo --node-directory " + replica).output())
+                .contains("--lose-new-records");
+        Shell.succeed(venue, "migrate --undo --lose-new-records --node-directory " + replica);
+
+        assertThat(FileTrees.filesUnder(replica))
+                .filteredOn(file -> file.endsWith("later.snapshot"))
+                .singleElement()
+                .asString()
+                .contains("format-7.undone-");
+    }
+
+    @Test
+    void goingBackPassesOverANodeThatWasAddedAndIncludesOneThatWasRemoved() throws IOException {
+        Map<Path, Integer> before = contents();
+        migrate();
+        Path file = venue.resolve("cluster.toml");
+        Files.writeString(file, Files.readString(file).replace("relay-2", "relay-9"));
+        Files.createDirectory(venue.resolve("relay-9"));
+        Files.copy(venue.resolve("relay-2/format"), venue.resolve("relay-9/format"));
+
+        Shell.succeed(venue, "migrate --undo --lose-new-records");
+
+        assertThat(contents()).containsAllEntriesOf(before);
+    }
+
+    @Test
     void mistakesAreRefusedWithTheirCause() throws Exception {
         assertThat(Shell.on(venue, "migrate").output()).contains("--old-release");
         assertThat(Shell.on(venue, "migrate --old-release " + home).output()).contains("is not a release");

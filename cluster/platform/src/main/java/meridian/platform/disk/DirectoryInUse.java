@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -33,6 +34,16 @@ public final class DirectoryInUse {
             CloseHelper.quietClose(file);
             return () -> {};
         }
+    }
+
+    /** Whether a node has run there since {@link #forget}. */
+    public static boolean wasMarked(Path directory) {
+        return Files.exists(directory.resolve(FILE));
+    }
+
+    /** Only for a directory in which no node can start meanwhile, since its lock would go unseen. */
+    public static void forget(Path directory) throws IOException {
+        Files.deleteIfExists(directory.resolve(FILE));
     }
 
     public static boolean isMarked(Path directory) {
