@@ -7,11 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import meridian.migration.FileTrees;
 import meridian.migration.format6.OldNode;
+import meridian.operator.cluster.Await;
 import meridian.operator.local.Directories;
 import meridian.operator.local.StartRecords;
 import meridian.platform.config.FreePorts;
@@ -34,7 +36,12 @@ class MigrationTest {
             old.run(
                     "up --base-port 0 --set SEGMENT_MB=1,SNAPSHOT_EVERY_MESSAGES=10000,RETAIN_MESSAGES=20000,ARCHIVE_STREAM=1");
             old.startClients(80_000);
-            String firstRecords = old.run("replay --to 200 --files " + directory.resolve("relay-1/stream-archive"));
+            Path archive = directory.resolve("relay-1/stream-archive");
+            Await.until(
+                    "the relay to archive its first segment",
+                    Duration.ofMinutes(2),
+                    () -> Await.unless(hasASegment(archive), "it has not"));
+            String firstRecords = old.run("replay --to 200 --files " + archive);
             long heard = old.killUnderLoad();
 
             assertThat(Shell.on(directory, "up").output()).contains("'meridian migrate'");
@@ -155,6 +162,11 @@ class MigrationTest {
             assertThat(old.runOncePriced("order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
             old.run("down");
         }
+    }
+
+    private static boolean hasASegment(Path archive) {
+        String[] segments = archive.toFile().list((directory, name) -> name.endsWith(".stream"));
+        return segments != null && segments.length > 0;
     }
 
     private static void assertNobodyWasFenced(Path directory) throws IOException {
