@@ -31,6 +31,7 @@ from collections.abc import Iterator
 PATIENCE_S = 0.7
 HANDSHAKE_S = PACKET_S = 3
 HEARTBEAT_S = 1
+IDLE_PATIENCE_S = 2.5
 LINGER_S = 0.2  # For the fills that follow the last outcome.
 ORDER_LIFETIME_NS = 1_500_000_000
 NEW_ORDER = 1
@@ -70,7 +71,7 @@ class Connection:
         self.socket = socket.create_connection(gateway, PATIENCE_S)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.checked: collections.deque[bytes] = collections.deque()
-        self.sent_s = time.monotonic()
+        self.sent_s = self.heard_s = time.monotonic()
         self.uses_sums = False
         if trust := os.environ.get("MERIDIAN_TRUST"):
             self.secure(gateway[0], trust)
@@ -97,11 +98,18 @@ class Connection:
             time.sleep(PATIENCE_S)
             raise
         self.socket.settimeout(PATIENCE_S)
+        self.heard_s = time.monotonic()
 
     def send(self, packet: bytes) -> None:
         span = framed(packet)
         self.socket.sendall(span + framed(sum_of(span)) if self.uses_sums else span)
         self.sent_s = time.monotonic()
+
+    def keep_alive(self) -> None:
+        if time.monotonic() - self.heard_s > IDLE_PATIENCE_S and not self.has_more():
+            raise ConnectionError("the gateway has fallen silent")
+        if time.monotonic() - self.sent_s >= HEARTBEAT_S:
+            self.send(b"R")
 
     def receive(self) -> bytes:
         if not self.uses_sums:
@@ -130,6 +138,7 @@ class Connection:
             if not more or time.monotonic() > deadline_s:
                 raise ConnectionError("the gateway did not finish a packet")
             data += more
+        self.heard_s = time.monotonic()
         return data
 
     def close(self) -> None:
@@ -223,8 +232,8 @@ class Session:
                     self.log_in()
                 while self.connection and self.connection.has_more() and time.monotonic() < end_s:
                     self.receive()
-                if self.connection and time.monotonic() - self.connection.sent_s >= HEARTBEAT_S:
-                    self.connection.send(b"R")
+                if self.connection:
+                    self.connection.keep_alive()
             except OSError:
                 self.disconnect()
                 left_s = 0
@@ -261,6 +270,8 @@ class Session:
             pass
 
     def receive(self):
+        if not self.connection.has_more():  # A failed heartbeat must not hide the gateway's last words.
+            self.connection.keep_alive()
         packet = self.connection.receive()
         kind, payload = packet[:1], packet[1:]
         if kind == b"A":

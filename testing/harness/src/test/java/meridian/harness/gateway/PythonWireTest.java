@@ -35,6 +35,7 @@ class PythonWireTest {
     private static final String TIMELINE = "00000abcde";
     private static final String HERE = "";
     private static final String ELSEWHERE = "socket.socket.getpeername = lambda self: ('192.0.2.1', 1)\n";
+    private static final String NEVER_IMPATIENT = "socket.socket.settimeout = lambda self, seconds: None\n";
 
     @TempDir
     Path directory;
@@ -107,6 +108,42 @@ class PythonWireTest {
         start(HERE, Map.of());
         try (Socket connection = port.accept()) {
             assertThat(read(connection)).contains(TIMELINE).endsWith(" 3");
+        }
+    }
+
+    @Test
+    void whileItIsIdleItLeavesAFrontEndThatHasFallenSilent() throws Exception {
+        start(HERE, Map.of());
+        try (Socket connection = port.accept()) {
+            for (DirectBuffer packet : welcome()) {
+                send(connection, packet);
+            }
+
+            try (Socket next = port.accept()) {
+                assertThat(read(next)).contains(TIMELINE).endsWith(" 2");
+            }
+        }
+    }
+
+    @Test
+    void whileItWaitsForAnOutcomeItSendsHeartbeats() throws Exception {
+        start(NEVER_IMPATIENT, Map.of());
+        try (Socket connection = port.accept()) {
+            for (DirectBuffer packet : welcome()) {
+                send(connection, packet);
+            }
+            client.outputWriter().append("cancel-all 1\n").flush();
+            while (!read(connection).startsWith("U")) {
+                send(connection, ascii("H"));
+            }
+
+            for (int beats = 0; beats < 300 && connection.getInputStream().available() == 0; beats++) {
+                send(connection, ascii("H"));
+                Thread.sleep(100);
+            }
+
+            assertThat(connection.getInputStream().available()).isPositive();
+            assertThat(read(connection)).isEqualTo("R");
         }
     }
 
