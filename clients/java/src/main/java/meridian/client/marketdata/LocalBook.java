@@ -136,8 +136,8 @@ public final class LocalBook {
         takeState();
     }
 
+    /** Each is whole, and may be the first of a new subscription, so any number will do. */
     private void replaceLevels(ConflatedLevelsDecoder best) {
-        require(best.number() > number, "is out of order");
         startSnapshot();
         for (int rank = 0; rank < ConflatedLevelsDecoder.bidPricesLength(); rank++) {
             add(Side.Buy, best.bidPrices(rank), 0, best.bidQuantities(rank));
