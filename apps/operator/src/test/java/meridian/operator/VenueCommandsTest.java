@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import meridian.client.OperatorClient;
 import meridian.client.References;
+import meridian.client.TraderClient;
 import meridian.client.query.QueryClient;
 import meridian.core.Core;
 import meridian.operator.cluster.Await;
@@ -97,6 +98,17 @@ class VenueCommandsTest {
                     .isPositive();
 
             succeed("deposit 47 5 USD --reference wire-47 --take-over");
+        }
+    }
+
+    @Test
+    void norDoesATradersCommand() {
+        openTrader(83);
+        try (TraderClient program = cluster.venue().as(83).trader(response -> {})) {
+            assertThat(refusal("cancel-after 1min --session 83")).contains("session 83", "--take-over");
+            assertThat(Venue.outcome(program.massCancel(0)).sequence()).isPositive();
+
+            succeed("cancel-after 1min --session 83 --take-over");
         }
     }
 

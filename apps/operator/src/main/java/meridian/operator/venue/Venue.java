@@ -165,7 +165,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
         if (!takesOver && SessionInUse.persists(this)) {
             throw new OperatorException(
                     "another program is logged in to session " + sessionId + ", so nothing more was done."
-                            + " Use a session of your own with --as, or log that program out with --take-over");
+                            + " Use a session of your own, with --as or a trader's --session, or log that program out with --take-over");
         }
         return new SessionConfig(cluster.addresses(NodeRole.GATEWAY), sessionId, password()).over(this::newNetwork);
     }

@@ -34,17 +34,21 @@ import meridian.protocol.sbe.TransferQueryEncoder;
 import meridian.protocol.sbe.TransferReportDecoder;
 import meridian.protocol.sbe.VenueQueryEncoder;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongHashSet;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * Asks the front ends for queries, moving between them as needed. Each call polls the network until it has its answer, or throws
- * {@link QueryException}. No answer is older than the one before it, whichever of them gives it. To be called from another
+ * {@link QueryException}. No answer is older than the one before it, whichever of them gives it, unless a call has failed with {@code HistoryLost} in between. To be called from another
  * client's listener, it needs a network of its own.
  */
 public final class QueryClient extends SoupReplicaConnection {
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private static final long ANY_AGE = -1;
+
+    /** An answer is at most 2 s old, so one that is asked for this late reflects every record from before the call. */
+    private static final long SURELY_REFLECTED_NANOS = SECONDS.toNanos(3);
 
     /** The same in an answer's last message and in a refusal. */
     private static final int QUERY_ID_OFFSET = Envelope.HEADER_BYTES + QueryAnsweredDecoder.queryIdEncodingOffset();
@@ -66,7 +70,9 @@ public final class QueryClient extends SoupReplicaConnection {
 
     private final ClientNetwork network;
     private final LastFailure lastFailure;
+    private final LongHashSet answeredTimelines = new LongHashSet();
     private long minSequence;
+    private long calledNanos;
     private long queryId;
     private boolean asking;
     private Supplier<MessageEncoderFlyweight> query;
@@ -105,7 +111,7 @@ public final class QueryClient extends SoupReplicaConnection {
     public AccountStatement account(int accountId) {
         return AccountStatement.of(ask(() -> request(new AccountQueryEncoder())
                 .queryId(queryId)
-                .minSequence(minSequence)
+                .minSequence(floor())
                 .accountId(accountId)));
     }
 
@@ -142,7 +148,7 @@ public final class QueryClient extends SoupReplicaConnection {
         return OwnOrder.allOf(ask(() -> {
             OrdersQueryEncoder page = request(new OrdersQueryEncoder())
                     .queryId(queryId)
-                    .minSequence(minSequence)
+                    .minSequence(floor())
                     .accountId(accountId)
                     .instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE))
                     .afterSessionId(0);
@@ -159,7 +165,7 @@ public final class QueryClient extends SoupReplicaConnection {
     public Optional<OwnOrder> order(int accountId, OrderName name) {
         return OwnOrder.allOf(ask(() -> request(new OrderQueryEncoder())
                         .queryId(queryId)
-                        .minSequence(minSequence)
+                        .minSequence(floor())
                         .accountId(accountId)
                         .sessionId(name.sessionId())
                         .orderRef(name.orderRef())
@@ -181,34 +187,34 @@ public final class QueryClient extends SoupReplicaConnection {
     private Replies askAboutSessions(int accountId) {
         return ask(() -> request(new ApiKeysQueryEncoder())
                 .queryId(queryId)
-                .minSequence(minSequence)
+                .minSequence(floor())
                 .accountId(accountId));
     }
 
     public ReferenceData reference() {
         return ReferenceData.of(
-                ask(() -> request(new ReferenceQueryEncoder()).queryId(queryId).minSequence(minSequence)));
+                ask(() -> request(new ReferenceQueryEncoder()).queryId(queryId).minSequence(floor())));
     }
 
     /** For what never changes, such as a symbol's ID. It is answered even while the replicas are far behind the venue. */
     public ReferenceData referenceOfAnyAge() {
         return ReferenceData.of(ask(() -> request(new ReferenceQueryEncoder())
                 .queryId(queryId)
-                .minSequence(minSequence == 0 ? ANY_AGE : minSequence)));
+                .minSequence(minSequence == 0 ? ANY_AGE : floor())));
     }
 
     /** For operators only. */
     public VenueState venue() {
         return VenueState.of(
-                ask(() -> request(new VenueQueryEncoder()).queryId(queryId).minSequence(minSequence)));
+                ask(() -> request(new VenueQueryEncoder()).queryId(queryId).minSequence(floor())));
     }
 
-    /** For operators only. */
+    /** Only an operator may ask about another's session. */
     public SessionKind sessionKind(int sessionId) {
         return session(sessionId).kind();
     }
 
-    /** For operators only. */
+    /** Only an operator may ask about another's session. */
     public SessionTerms sessionTerms(int sessionId) {
         return SessionTerms.of(session(sessionId));
     }
@@ -218,7 +224,7 @@ public final class QueryClient extends SoupReplicaConnection {
         return IntStream.rangeClosed(0, venue().highestAccountId() / QueryLimits.ACCOUNT_IDS_PER_ANSWER)
                 .mapToObj(page -> ask(() -> request(new MarginQueryEncoder())
                         .queryId(queryId)
-                        .minSequence(minSequence)
+                        .minSequence(floor())
                         .instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE))
                         .maintenanceMarginBps(maintenanceMarginBps)
                         .tierQuantity(tierQuantity)
@@ -227,7 +233,7 @@ public final class QueryClient extends SoupReplicaConnection {
                 .toList();
     }
 
-    /** Whether a client is using the session for requests. For operators only. */
+    /** Whether a client is using the session for requests. Only an operator may ask about another's. */
     public boolean isLoggedIn(int sessionId) {
         return session(sessionId).loggedIn() == Flag.Yes;
     }
@@ -235,7 +241,7 @@ public final class QueryClient extends SoupReplicaConnection {
     private SessionReportDecoder session(int sessionId) {
         return ask(() -> request(new SessionQueryEncoder())
                         .queryId(queryId)
-                        .minSequence(minSequence)
+                        .minSequence(floor())
                         .sessionId(sessionId))
                 .only(new SessionReportDecoder());
     }
@@ -248,11 +254,17 @@ public final class QueryClient extends SoupReplicaConnection {
     public Optional<Transfer> transfer(long reference) {
         return ask(() -> request(new TransferQueryEncoder())
                         .queryId(queryId)
-                        .minSequence(minSequence)
+                        .minSequence(floor())
                         .reference(reference))
                 .all(new TransferReportDecoder(), Transfer::of)
                 .stream()
                 .findFirst();
+    }
+
+    /** A new timeline may lack the record, and would then not be asked again until it had grown as long as the lost one. */
+    private long floor() {
+        boolean isNewTimeline = !answeredTimelines.isEmpty() && !answeredTimelines.contains(connectedTimeline());
+        return isNewTimeline && clock.nanoTime() - calledNanos > SURELY_REFLECTED_NANOS ? 0 : minSequence;
     }
 
     @Override
@@ -291,6 +303,7 @@ public final class QueryClient extends SoupReplicaConnection {
             throw new IllegalStateException("a callback cannot ask while another query is under way");
         }
         asking = true;
+        calledNanos = clock.nanoTime();
         queryId++;
         query = question;
         refusal = null;
@@ -303,7 +316,12 @@ public final class QueryClient extends SoupReplicaConnection {
                 moveOn("no answer"); // Any client of the network may have thrown. The answer would come late.
             }
         }
-        atLeast(replies.sequence());
+        long wanted = minSequence;
+        minSequence = replies.sequence();
+        answeredTimelines.add(connectedTimeline());
+        if (minSequence < wanted) {
+            throw QueryException.forLost(wanted);
+        }
         if (refusal != null) {
             throw new QueryException(refusal);
         }
@@ -314,13 +332,12 @@ public final class QueryClient extends SoupReplicaConnection {
         if (connected()) {
             resume();
         }
-        long startNanos = clock.nanoTime();
         while (query != null) {
             long nowNanos = clock.nanoTime();
             if (lastFailure.isFinal) {
                 throw new QueryException("refused by " + lastFailure.reason);
             }
-            if (nowNanos - startNanos > TIMEOUT_NANOS) {
+            if (nowNanos - calledNanos > TIMEOUT_NANOS) {
                 throw new QueryException("no front end answered; the last was " + lastFailure.reason);
             }
             doWork(nowNanos);

@@ -8,13 +8,22 @@ public final class QueryException extends RuntimeException {
     private final RefusalReason refusal;
 
     QueryException(RefusalReason refusal) {
-        super("the query was refused: " + refusal);
-        this.refusal = refusal;
+        this("the query was refused: " + refusal, refusal);
     }
 
     QueryException(String message) {
+        this(message, null);
+    }
+
+    private QueryException(String message, RefusalReason refusal) {
         super(message);
-        this.refusal = null;
+        this.refusal = refusal;
+    }
+
+    static QueryException forLost(long sequence) {
+        return new QueryException(
+                "the venue has lost the history that had record " + sequence + ". Ask again, and reconcile",
+                RefusalReason.HistoryLost);
     }
 
     public Optional<RefusalReason> refusal() {

@@ -101,6 +101,11 @@ public final class Queries {
         return new Found(session, answer, core.visits() - visitsBefore);
     }
 
+    private static boolean isAboutOwnSession(Query query) {
+        return query.templateId() == SessionQueryDecoder.TEMPLATE_ID
+                && query.subjectId() == query.claim().sessionId();
+    }
+
     /** Returns why not, or null. */
     private static RefusalReason report(Core core, SessionView session, WholeQuery whole, Reports reports) {
         Query query = whole.query();
@@ -111,7 +116,7 @@ public final class Queries {
             reports.referenceData();
         } else if (!OPERATORS_QUERIES.contains(query.templateId())) {
             return RefusalReason.UnknownQuery;
-        } else if (!operator) {
+        } else if (!operator && !isAboutOwnSession(query)) {
             return RefusalReason.NotPermitted;
         } else if (query.templateId() == SessionQueryDecoder.TEMPLATE_ID) {
             SessionView subject = core.session((int) query.subjectId());

@@ -14,10 +14,13 @@ import meridian.client.query.AccountStatement;
 import meridian.client.query.AccountStatement.Balance;
 import meridian.client.query.AccountStatement.Position;
 import meridian.client.query.QueryClient;
+import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.risk.Risk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +78,29 @@ class RiskTest {
 
         assertThat(alice.atLeast(venue.core.sequence()).account(0).equity()).isEqualTo(100_000);
         assertThat(venue.clientDials).as("it was never refused").isEqualTo(dials);
+    }
+
+    @Test
+    void aClientWhoseRecordIsLostIsToldOnceAndThenAnswered() {
+        venue.startTimelineWithPrice(0xA);
+        venue.run(100);
+        QueryClient alice = as(ALICE);
+        alice.account(0);
+        long lostOutcome = venue.core.sequence() + 1_000_000;
+        alice.atLeast(lostOutcome);
+        venue.startTimeline(0xB, TimelineCause.Restored);
+
+        assertThatThrownBy(() -> alice.account(0))
+                .isInstanceOfSatisfying(
+                        QueryException.class, loss -> assertThat(loss.refusal()).contains(RefusalReason.HistoryLost))
+                .hasMessageContaining("record " + lostOutcome);
+        assertThat(alice.account(0).accountId()).isEqualTo(ALICE);
+    }
+
+    @Test
+    void aTraderMayAskWhetherHerOwnSessionIsInUseAndAboutNoOther() {
+        assertThat(as(ALICE).sessionTerms(ALICE).accountId()).isEqualTo(ALICE);
+        assertThatThrownBy(() -> as(ALICE).isLoggedIn(WHALE)).hasMessageContaining("NotPermitted");
     }
 
     @Test

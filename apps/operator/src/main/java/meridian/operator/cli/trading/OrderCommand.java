@@ -10,6 +10,7 @@ import meridian.client.Order;
 import meridian.client.RejectedException;
 import meridian.client.RejectionText;
 import meridian.client.Response;
+import meridian.client.SessionException;
 import meridian.client.TraderClient;
 import meridian.client.Trigger;
 import meridian.client.query.ReferenceData.Instrument;
@@ -97,23 +98,39 @@ public final class OrderCommand extends TraderCommand {
                             Catalogue.quantity(instrument, accepted.quantity()),
                             instrument.symbol(),
                             price == null ? "market" : Catalogue.price(instrument, accepted.price()));
-            awaitEarlierResponses(trader);
-        }
-        if (openQuantity(accepted, responses) > 0) {
-            // With cancel-on-disconnect our own logout has cancelled it, which only the responses after that can tell.
-            long unread = responses.get(responses.size() - 1).header().number() + 1;
-            try (TraderClient trader =
-                    venue.trader(session -> session.resumingFrom(unread, timeline.get()), responses::add)) {
+            try {
                 awaitEarlierResponses(trader);
+                logOutAndCatchUp(trader, accepted, responses, timeline.get());
+            } catch (OperatorException | SessionException e) {
+                // A failure would have a script place the order again.
+                out().println("  what became of it is not known, so see 'meridian orders': " + e.getMessage());
+                return 0;
             }
         }
         describeFate(accepted, responses, instrument, catalogue);
         return 0;
     }
 
+    /** With cancel-on-disconnect our own logout cancels the order, which only the responses after that can tell. */
+    private void logOutAndCatchUp(
+            TraderClient first, Response.OrderAccepted order, List<Response> responses, String timeline) {
+        first.close();
+        if (openQuantity(order, responses) > 0) {
+            long unread = responses.get(responses.size() - 1).header().number() + 1;
+            try (TraderClient trader =
+                    venue().trader(session -> session.resumingFrom(unread, timeline), responses::add)) {
+                awaitEarlierResponses(trader);
+            }
+        }
+    }
+
     /** Nothing marks an order's last fill, but responses keep their order: so cancel an order that cannot exist. */
     private static void awaitEarlierResponses(TraderClient trader) {
-        Venue.outcome(trader.cancel(0).handle((cancelled, rejection) -> 0));
+        try {
+            Venue.outcome(trader.cancel(0));
+        } catch (RejectedException expected) {
+            return; // Any other failure leaves responses unread.
+        }
     }
 
     private static Response.OrderAccepted place(TraderClient trader, Order order, Catalogue catalogue) {

@@ -14,7 +14,10 @@ abstract class TraderCommand extends ClusterCommand {
             description = "Whose session. Default: $MERIDIAN_SESSION, else 11, the first of the example's traders.")
     private int sessionId;
 
+    @Option(names = "--take-over", description = "Make a request even if that logs another program out of the session.")
+    private boolean takesOver;
+
     Venue venue() {
-        return target.venue(sessionId);
+        return target.venue(sessionId).takingOver(takesOver);
     }
 }
