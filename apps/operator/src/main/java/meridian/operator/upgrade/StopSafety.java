@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.operator.cluster.Await;
@@ -38,6 +39,8 @@ public record StopSafety(List<NodeStatus> statuses) {
                                         status.json().path(QuorumChange.FACT).asBoolean()),
                         "the members or the witnesses are being changed"))
                 .or(() -> site.whyARoleEnds(lost))
+                .or(() -> whyDisksRunShort(sequencers(), voters() / 2 + 1, lost))
+                .or(() -> site.whyRelaysDisksRunShort(lost))
                 .or(() -> site.whyNoSnapshotIsLeft(lost))
                 .or(() -> site.whySessionsHaveNoPlace(lost))
                 // A roll is run from the release that it installs.
@@ -182,6 +185,34 @@ public record StopSafety(List<NodeStatus> statuses) {
             }
         }
         return Optional.empty();
+    }
+
+    private Optional<String> whyRelaysDisksRunShort(Predicate<NodeStatus> lost) {
+        List<NodeStatus> relays = ofRole(NodeRole.RELAY);
+        return whyDisksRunShort(relays, (relays.size() + 1) / 2, lost);
+    }
+
+    /** The core counts a node that is silent as having no room. */
+    private static Optional<String> whyDisksRunShort(List<NodeStatus> nodes, int needed, Predicate<NodeStatus> lost) {
+        List<NodeStatus> running = nodes.stream().filter(NodeStatus::answered).toList();
+        List<NodeStatus> left = running.stream().filter(lost.negate()).toList();
+        String names = left.stream()
+                .filter(status -> status.number("disk_level") > 0)
+                .map(NodeStatus::name)
+                .collect(Collectors.joining(", "));
+        return Await.unless(
+                diskLevel(left, needed) <= diskLevel(running, needed),
+                "the venue would depend on nodes that are short of disk: " + names);
+    }
+
+    /** That of the worst among so many of the best. */
+    private static long diskLevel(List<NodeStatus> nodes, int needed) {
+        return nodes.stream()
+                .mapToLong(status -> status.number("disk_level"))
+                .sorted()
+                .limit(needed)
+                .max()
+                .orElse(0);
     }
 
     /** Once history has been dropped, a replica comes back only from a snapshot. Its own does not count: its disk may go with it. */

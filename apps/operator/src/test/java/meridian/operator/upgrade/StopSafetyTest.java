@@ -186,6 +186,30 @@ class StopSafetyTest {
     }
 
     @Test
+    void aSequencerStaysWhileAnotherIsShortOfDisk() {
+        json("sequencer-c").put("disk_level", 1);
+
+        assertThat(verdict("sequencer-b")).contains("sequencer-c", "short of disk");
+        assertThat(verdict("sequencer-c")).isEqualTo("may stop");
+        assertThat(verdict("orders-b")).isEqualTo("may stop");
+
+        json("sequencer-a").put("disk_level", 1);
+        assertThat(verdict("sequencer-c")).as("to be given a larger disk").isEqualTo("may stop");
+    }
+
+    @Test
+    void andARelayWhileHalfOfThemAre() {
+        List<NodeConfig> relays = cluster.nodes(NodeRole.RELAY);
+        String last = relays.get(relays.size() - 1).name();
+        for (NodeConfig relay : relays.subList(0, relays.size() / 2)) {
+            assertThat(verdict(last)).isEqualTo("may stop");
+            json(relay.name()).put("disk_level", 2);
+        }
+
+        assertThat(verdict(last)).contains(relays.get(0).name(), "short of disk");
+    }
+
+    @Test
     void andSoHasASequencer() {
         var members = json("sequencer-a").put("leader", 1).putArray("members");
         Stream.of("a", "b", "c", "d", "e").forEach(machine -> members.add("sequencer-" + machine));
