@@ -289,6 +289,7 @@ class VenueCommandsTest {
         succeed("set-index SOL-PERP 50");
         succeed("delist SOL-PERP");
         await("the fund to be negative", () -> risk().number("insurance_fund") < 0);
+        assertThatListingItAgainRaisesNoAlarm();
         assertThat(refusal("withdraw 12 100 USD --reference payout")).contains("negative-insurance-fund.md");
 
         succeed("fund-insurance 10000000 --reference bailout");
@@ -392,6 +393,20 @@ class VenueCommandsTest {
             assertThatThrownBy(() -> cluster.venue().query(client -> client.sessionKind(unknown)))
                     .hasMessageContaining("InvalidField");
         }
+    }
+
+    private void assertThatListingItAgainRaisesNoAlarm() {
+        succeed("list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1");
+        long alarms = suspectIndexEvents();
+        Await.pause(Duration.ofSeconds(3));
+        assertThat(suspectIndexEvents()).isPositive().isEqualTo(alarms);
+        succeed("delist SOL-PERP");
+    }
+
+    private long suspectIndexEvents() {
+        return risk().json().path("events").findValuesAsText("kind").stream()
+                .filter("suspect_index"::equals)
+                .count();
     }
 
     private void openTrader(int id) {

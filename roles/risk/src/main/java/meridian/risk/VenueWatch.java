@@ -34,7 +34,7 @@ final class VenueWatch {
     private final AtomicLong booksWithoutQuorum = new AtomicLong();
     private final AtomicLong booksWithSilentFeed = new AtomicLong();
     private final AtomicLong ceilingPercent = new AtomicLong();
-    private final Map<String, Long> suspectPricesBySymbol = new HashMap<>();
+    private final Map<Integer, Long> suspectPricesById = new HashMap<>();
     private final Map<String, Set<String>> symbolsByEvent = new HashMap<>();
     private long lookedNanos;
     private boolean looking;
@@ -101,7 +101,7 @@ final class VenueWatch {
                 books.stream().mapToLong(InstrumentView::suspectPrices).sum());
         StringJoiner news = new StringJoiner(", ");
         for (InstrumentView book : books) {
-            Long before = suspectPricesBySymbol.put(book.listing().symbol(), book.suspectPrices());
+            Long before = suspectPricesById.put(book.listing().instrumentId(), book.suspectPrices());
             if (book.suspectPrices() > (before == null ? 0 : before)) {
                 news.add(book.listing().symbol());
             }
