@@ -87,6 +87,9 @@ final class DeleveragingQueues {
             sides[index] = new Side(position.perpetual().side(-position.size()).holders);
         }
         Side side = sides[index];
+        if (side.ranking != null) {
+            side.ranking.settle(nowNanos);
+        }
         boolean usable = side.ranking != null && !side.ranking.isSpent() && nowNanos - side.madeAtNanos <= KEEP_NANOS;
         side.askedAtNanos = nowNanos;
         side.missingSinceNanos = side.missing ? side.missingSinceNanos : nowNanos;

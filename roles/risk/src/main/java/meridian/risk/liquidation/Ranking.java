@@ -22,9 +22,13 @@ final class Ranking {
     // By place in the order of score.
     private int[] accountIds = new int[0];
     private long[] left = new long[0];
+    private long[] promised = new long[0];
     private int[] namedIn = new int[0];
     /** Those places, the largest holder first. It is empty until it is needed. */
     private final IntArrayList bySize = new IntArrayList();
+
+    private final HandOuts handOuts;
+    private final HandOuts.Return onReturn = this::takeBack;
 
     private int holders;
     private int placed;
@@ -39,6 +43,7 @@ final class Ranking {
     Ranking(BookSide side, Holdings holdings) {
         this.side = side;
         this.holdings = holdings;
+        handOuts = new HandOuts(holdings);
     }
 
     /** Begins again with those that {@link ScoredHolders} has gathered, and gives an empty heap in exchange. */
@@ -49,6 +54,7 @@ final class Ranking {
         holders = scored.size();
         placed = firstByScore = firstBySize = 0;
         bySize.clear();
+        handOuts.clear();
         return old;
     }
 
@@ -59,6 +65,25 @@ final class Ranking {
         }
         double paid = cost < 1 ? 1 : cost;
         return profit >= 0 ? profit * gross / (paid * equity) : profit * equity / (paid * gross);
+    }
+
+    /** Puts back in line what was handed out for proposals that the core has dealt with, and that the holders still have. */
+    void settle(long nowNanos) {
+        handOuts.settle(nowNanos, onReturn);
+    }
+
+    private void takeBack(int place, long quantity) {
+        promised[place] -= quantity;
+        left[place] = Math.max(0, side.heldBy(holdings, accountIds[place]) - promised[place]);
+        if (left[place] > 0) {
+            firstByScore = Math.min(firstByScore, place);
+            firstBySize = 0;
+        }
+    }
+
+    /** The following takes are for the proposal that has this account and count. */
+    void beginProposal(int accountId, long liquidationCount, long nowNanos) {
+        handOuts.beginProposal(accountId, liquidationCount, nowNanos);
     }
 
     /** Whether all that its holders had has been handed out, or has moved to accounts that it does not know. */
@@ -110,6 +135,8 @@ final class Ranking {
         if (left[place] > tooLittle) {
             long quantity = Math.min(left[place], most - handedOut);
             left[place] -= quantity;
+            promised[place] += quantity;
+            handOuts.add(place, quantity);
             handedOut += quantity;
             namedIn[place] = takes;
             names.addInt(accountIds[place]);
@@ -121,11 +148,13 @@ final class Ranking {
             int length = Math.max(place + 1, 2 * left.length + NAMES_PER_MESSAGE);
             accountIds = Arrays.copyOf(accountIds, length);
             left = Arrays.copyOf(left, length);
+            promised = Arrays.copyOf(promised, length);
             namedIn = Arrays.copyOf(namedIn, length);
         }
         for (; placed <= place; placed++) {
             accountIds[placed] = ScoredHolders.accountIdOf(unplaced.firstKey());
             left[placed] = unplaced.removeFirst();
+            promised[placed] = 0;
         }
     }
 

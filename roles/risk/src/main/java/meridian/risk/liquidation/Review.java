@@ -136,11 +136,11 @@ final class Review {
             long likely = likelyToClose(next, initialMargin);
             takers.promise(account, next, likely, nowNanos);
             names.clear();
+            long count = holdings.liquidationCount(account.id()) + messages;
             if (distress.urgent()) {
-                nameCounterparties(next, likely);
+                nameCounterparties(next, likely, count);
             }
-            messages += proposals.send(
-                    account.id(), next.instrumentId(), holdings.liquidationCount(account.id()) + messages, names);
+            messages += proposals.send(account.id(), next.instrumentId(), count, names);
             account.onTried(next);
             tried.set(next.instrumentId());
             value += next.value();
@@ -159,7 +159,7 @@ final class Review {
         return (long) Math.ceil(Math.abs(position.size()) * share);
     }
 
-    private void nameCounterparties(Position position, long likely) {
+    private void nameCounterparties(Position position, long likely, long liquidationCount) {
         // The core deleverages only below half of maintenance.
         long maintenance = distress.margin().maintenance;
         long size = Math.abs(position.size());
@@ -167,6 +167,7 @@ final class Review {
         Ranking ranking = deleveraging.against(position, nowNanos);
         boolean lastChance = ranking == null ? cannotWaitForRanking(position) : distress.isDire();
         if (ranking != null) {
+            ranking.beginProposal(account.id(), liquidationCount, nowNanos);
             ranking.take(size, least, likely, !lastChance, names);
         }
         if (lastChance && (names.size() < Ranking.MOST_NAMES || distress.outOfDate())) {

@@ -25,6 +25,7 @@ import meridian.risk.Risk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RiskTest {
     private static final int ALICE = 10;
@@ -303,6 +304,47 @@ class RiskTest {
         assertThat(venue.core.positionSize(ALICE, 1)).isZero();
         assertThat(venue.core.positionSize(12, 1)).isZero();
         assertThat(venue.core.positionSize(WHALE, 1)).isEqualTo(-70);
+    }
+
+    @Test
+    void whoeverWasNamedForALiquidationThatTheBookTookIsStillFirstInLine() {
+        aLeveragedShortFacesASecondLong(140_500, 100);
+        assertThat(venue.core.positionSize(ALICE, 1)).isLessThan(90);
+        assertThat(venue.core.positionSize(12, 1)).isEqualTo(-10);
+
+        venue.place(WHALE, 1, Side.Sell, 9_100, venue.core.positionSize(ALICE, 1));
+        long whalesPosition = venue.core.positionSize(WHALE, 1);
+        venue.jumpIndex(1, 8_700);
+        venue.run(300);
+
+        assertThat(venue.core.positionSize(WHALE, 1)).isGreaterThan(whalesPosition);
+        assertThat(venue.core.positionSize(12, 1)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "MG3: proposals that are on their way together name different holders",
+            withExceptions = AssertionError.class)
+    void evenWhileThatLiquidationIsOnItsWay() {
+        aLeveragedShortFacesASecondLong(110_500, 40);
+
+        assertThat(venue.core.positionSize(WHALE, 1) > -190 && venue.core.positionSize(12, 1) < 0)
+                .as("the unleveraged short was taken while the leveraged one had something left")
+                .isFalse();
+    }
+
+    /** The short is account 12. The one bid is enough for the first liquidation. */
+    private void aLeveragedShortFacesASecondLong(long centsOfTheLong, long bid) {
+        venue.openTrader(12, 0, 11_050);
+        venue.openTrader(13, 0, centsOfTheLong);
+        venue.openTrader(14, 0, RICH);
+        venue.trade(13, 12, 1, MID, 10);
+        venue.trade(13, WHALE, 1, MID, 90);
+        venue.jumpIndex(1, 9_350);
+        venue.run(300);
+        venue.jumpIndex(1, 9_100);
+        venue.place(14, 1, Side.Buy, 9_100, bid);
+        venue.run(300);
     }
 
     @Test
