@@ -74,7 +74,19 @@ public final class Main {
         return commandLine
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(Main::runAndCheckOutput)
                 .setExecutionExceptionHandler(Main::explain);
+    }
+
+    /** A writer keeps its errors to itself, and so does the stream beneath it. */
+    private static int runAndCheckOutput(CommandLine.ParseResult parsed) {
+        int status = new CommandLine.RunLast().execute(parsed);
+        List<CommandLine> commands = parsed.asCommandLineList();
+        if (commands.stream().noneMatch(command -> command.getOut().checkError()) && !System.out.checkError()) {
+            return status;
+        }
+        commands.get(0).getErr().println("meridian: the command has run, but its output could not all be written");
+        return status == 0 ? 1 : status;
     }
 
     @Option(names = SUPERVISED_OPTION, hidden = true, scope = ScopeType.INHERIT)

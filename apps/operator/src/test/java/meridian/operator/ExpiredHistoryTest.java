@@ -2,11 +2,6 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import meridian.client.OperatorClient;
-import meridian.operator.cluster.Await;
-import meridian.operator.venue.Venue;
 import meridian.platform.Setting;
 import org.junit.jupiter.api.Test;
 
@@ -21,19 +16,7 @@ class ExpiredHistoryTest extends HistoryScene {
         succeed("order buy 0.01 BTC-USD");
         awaitHistory();
         cluster.process(HISTORY).kill();
-        long beyond = cluster.venue().presentSequence() + 1;
-
-        AtomicLong references = new AtomicLong();
-        try (OperatorClient operator = cluster.venue().operator()) {
-            Await.until("records to expire", PATIENCE, () -> {
-                Stream.generate(() -> operator.deposit(11, 1, 1, references.incrementAndGet()))
-                        .limit(200)
-                        .toList()
-                        .forEach(Venue::outcome);
-                return Await.unless(status("relay-1").number("stream_oldest") > beyond, "they are still kept");
-            });
-        }
-        cluster.venue().request(operator -> operator.setRetention(3_600));
+        expireAllRecords();
         cluster.start(HISTORY);
         awaitComplaint("the stream now starts at");
 
@@ -44,5 +27,6 @@ class ExpiredHistoryTest extends HistoryScene {
                 .containsPattern("Opening +USD +0.36")
                 .contains("the history begins at");
         assertThat(succeed("reconcile")).contains("no difference");
+        assertThat(succeed("mend-history")).containsPattern("transfers +0 +0").contains("are right");
     }
 }

@@ -5,6 +5,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import meridian.client.OperatorClient;
 import meridian.history.sql.Database;
 import meridian.history.sql.Sql;
 import meridian.operator.cluster.Await;
@@ -12,6 +15,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.Venue;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.DatabaseFile;
@@ -76,6 +80,23 @@ abstract class HistoryScene {
                 PATIENCE,
                 () -> Optional.of(status(HISTORY).whyNotReady().orElse("it is ready"))
                         .filter(why -> !why.contains(words)));
+    }
+
+    /** For a venue whose retention period is a second. It is an hour afterwards. */
+    void expireAllRecords() {
+        long beyond = cluster.venue().presentSequence() + 1;
+
+        AtomicLong references = new AtomicLong();
+        try (OperatorClient operator = cluster.venue().operator()) {
+            Await.until("records to expire", PATIENCE, () -> {
+                Stream.generate(() -> operator.deposit(11, 1, 1, references.incrementAndGet()))
+                        .limit(200)
+                        .toList()
+                        .forEach(Venue::outcome);
+                return Await.unless(status("relay-1").number("stream_oldest") > beyond, "they are still kept");
+            });
+        }
+        cluster.venue().request(operator -> operator.setRetention(3_600));
     }
 
     Sql connect() throws SQLException {

@@ -74,6 +74,18 @@ final class Postgres implements AutoCloseable {
                 "--ssl_key_file=../server.key");
     }
 
+    /** Runs one of its client programs. Files are named from its own directory. */
+    void client(String program, String... arguments) throws IOException, InterruptedException {
+        String connection = "host=127.0.0.1 port=%d dbname=postgres user=meridian sslcert=none password='%s'"
+                .formatted(port, PASSWORD.replace("'", "\\'"));
+        assertThat(launch(
+                                program,
+                                Stream.concat(Stream.of("-d", connection), Stream.of(arguments))
+                                        .toArray(String[]::new))
+                        .waitFor())
+                .isZero();
+    }
+
     /** Signals the server first, so that it starts no more processes. */
     void signal(String name) throws IOException, InterruptedException {
         send("STOP", Stream.of(server.toHandle()));

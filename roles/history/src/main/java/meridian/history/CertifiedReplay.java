@@ -20,7 +20,9 @@ import org.agrona.DirectBuffer;
  */
 final class CertifiedReplay implements RecordHandler {
     /** @param rowsHeld in all, while they wait for a checkpoint */
-    record Limits(int rowsPerBatch, int rowsHeld) {}
+    record Limits(int rowsPerBatch, int rowsHeld) {
+        static final Limits USUAL = new Limits(100_000, 2_000_000);
+    }
 
     static final class RecordFailure extends RuntimeException {
         private static final long serialVersionUID = 1;

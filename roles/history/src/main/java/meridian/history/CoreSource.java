@@ -25,12 +25,17 @@ final class CoreSource {
         loader = new SnapshotLoader(node, store, new SnapshotSources(node, store, peers, ownThread, isForeign));
     }
 
-    CompletableFuture<Core> toContinue(Progress database, long oldestRecord, RecordOutput output) {
-        long last = database.sequence();
+    /** @param last the last record in the database */
+    static void requireRecordsAfter(long last, long oldestRecord) {
         if (oldestRecord > last + 1) {
             throw new HistoryException(
                     "the database ends at record " + last + ", and the stream now starts at " + oldestRecord);
         }
+    }
+
+    CompletableFuture<Core> toContinue(Progress database, long oldestRecord, RecordOutput output) {
+        long last = database.sequence();
+        requireRecordsAfter(last, oldestRecord);
         dropOwnCopies();
         return loader.loadToReplay(output, oldestRecord, last).thenApply(state -> require(state, oldestRecord, last));
     }

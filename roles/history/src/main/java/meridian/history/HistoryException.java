@@ -7,4 +7,8 @@ public final class HistoryException extends RuntimeException {
     public HistoryException(String message) {
         super(message);
     }
+
+    public HistoryException(String message, Throwable cause) {
+        super(message, cause);
+    }
 }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class HistoryRole implements Duty {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryRole.class);
-    private static final CertifiedReplay.Limits LIMITS = new CertifiedReplay.Limits(100_000, 2_000_000);
     private static final int MOST_WAITING_ROWS = 500_000;
     private static final int RECORDS_PER_CYCLE = 4_096;
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -61,7 +61,8 @@ public final class HistoryRole implements Duty {
     /** Poisoned records, which the core is to pass over. One that throws is tried as such, and the next checkpoint shows if it was. */
     private final Set<Long> rejected = new HashSet<>();
 
-    private final long startedEpochNanos;
+    private final VenueTime venueTime;
+    private final long startedNanos;
     private volatile Timelines timelines = Timelines.NONE;
     private volatile Optional<String> trouble = Optional.empty();
 
@@ -82,8 +83,9 @@ public final class HistoryRole implements Duty {
         survey = new WitnessSurvey(node, peers, checkpoints);
         cores = new CoreSource(node, peers, mailbox, stamp -> stamp.isForeignTo(timelines));
         database = new DatabaseThread(node, target, network::wakeUp);
-        startedEpochNanos = node.clock().epochNanos();
-        nextStartNanos = node.clock().nanoTime();
+        startedNanos = node.clock().nanoTime();
+        venueTime = new VenueTime(heads, startedNanos);
+        nextStartNanos = startedNanos;
     }
 
     public static void start(Node node, DatabaseFile.Settings settings) {
@@ -99,7 +101,7 @@ public final class HistoryRole implements Duty {
         int work = mailbox.poll();
         peers.expire(nowNanos);
         followTimelines(nowNanos);
-        heads.follow(1, false, nowNanos);
+        venueTime.poll(nowNanos);
         survey.poll(nowNanos, heads.head(nowNanos), timelines);
         try {
             work += replay == null ? start(nowNanos) : follow(nowNanos);
@@ -132,6 +134,7 @@ public final class HistoryRole implements Duty {
             replay = null;
         }
         timelines = venue;
+        venueTime.onNewTimeline();
         checkpoints.keepOnlyThoseOf(venue);
     }
 
@@ -179,7 +182,8 @@ public final class HistoryRole implements Duty {
 
     private CertifiedReplay replayOf(Core core, RecordOutput output, long after) {
         RecordGate gate = new RecordGate(core, new TreeSet<>(rejected), rejected, sequence -> timelines.idAt(sequence));
-        return new CertifiedReplay(core, output, after, gate, checkpoints, LIMITS, database::append);
+        return new CertifiedReplay(
+                core, output, after, gate, checkpoints, CertifiedReplay.Limits.USUAL, database::append);
     }
 
     private int follow(long nowNanos) {
@@ -198,8 +202,18 @@ public final class HistoryRole implements Duty {
             LOG.info(
                     "the records up to {} are certified, and will be replayed again for their rows", replay.sequence());
             replay = null;
+        } else if (applied == 0) {
+            requireNextRecord(nowNanos);
         }
         return applied;
+    }
+
+    private void requireNextRecord(long nowNanos) {
+        long oldestRecord = heads.firstAvailable(1, nowNanos);
+        if (oldestRecord != Long.MAX_VALUE && oldestRecord > replay.sequence() + 1) {
+            CoreSource.requireRecordsAfter(database.sequence(), oldestRecord);
+            throw new HistoryException("the stream has left its snapshot behind, so it takes a later one");
+        }
     }
 
     private void giveUpCore(Throwable cause, long nowNanos) {
@@ -214,7 +228,7 @@ public final class HistoryRole implements Duty {
         Optional<String> reason = Optional.of(Objects.toString(cause.getMessage(), cause.toString()));
         if (!reason.equals(trouble)) {
             node.admin().event("history_interrupted", 0, reason.get());
-            if (!(cause instanceof HistoryException)) {
+            if (!(cause instanceof HistoryException) || cause.getCause() != null) {
                 LOG.error("the replay has failed", cause);
             }
         }
@@ -222,13 +236,20 @@ public final class HistoryRole implements Duty {
     }
 
     private long lagSeconds() {
-        long asOfNanos = database.timeNanos() == 0 ? startedEpochNanos : database.timeNanos();
-        return Math.max(0, TimeUnit.NANOSECONDS.toSeconds(node.clock().epochNanos() - asOfNanos));
+        long nowNanos = node.clock().nanoTime();
+        OptionalLong venueNanos = venueTime.at(nowNanos);
+        long lagNanos = venueNanos.isEmpty() || database.timeNanos() == 0
+                ? nowNanos - startedNanos
+                : venueNanos.getAsLong() - database.timeNanos();
+        return Math.max(0, TimeUnit.NANOSECONDS.toSeconds(lagNanos));
     }
 
     private Optional<String> whyNotReady() {
         if (database.timeNanos() == 0) {
             return trouble.or(() -> Optional.of("it has written nothing yet"));
+        }
+        if (venueTime.at(node.clock().nanoTime()).isEmpty()) {
+            return trouble.or(() -> Optional.of("it has not seen the venue's newest record"));
         }
         return trouble.or(() -> Optional.of(lagSeconds())
                 .filter(lag -> lag > READY_LAG_SECONDS)

@@ -404,8 +404,9 @@ class LedgerTest {
         List<String> before = select(database, "select * from order_events where " + traded + " or " + open);
 
         try (Sql sql = database.connectToMaintain()) {
-            assertThat(Upkeep.pruneOrders(sql, CLUSTER, 0)).isZero();
-            assertThat(Upkeep.pruneOrders(sql, CLUSTER, Long.MAX_VALUE)).isPositive();
+            assertThat(Upkeep.pruneOrders(sql, HALF, 0)).isZero();
+            assertThat(Upkeep.pruneOrders(sql, 0, Long.MAX_VALUE)).isZero();
+            assertThat(Upkeep.pruneOrders(sql, HALF, Long.MAX_VALUE)).isPositive();
         }
 
         assertThat(select(database, "select * from order_events")).isEqualTo(before);
@@ -415,8 +416,7 @@ class LedgerTest {
         return Database.of(new DatabaseFile.Embedded(directory.resolve(name + " ?#%.db")));
     }
 
-    private static Core write(GeneratedVenue venue, Database database, long coreStart, long through)
-            throws SQLException {
+    static Core write(GeneratedVenue venue, Database database, long coreStart, long through) throws SQLException {
         RecordOutput output = new RecordOutput();
         Core core = venue.coreAt(coreStart, output);
         try (HistoryWriter writer = new HistoryWriter(database, CLUSTER)) {
@@ -433,13 +433,13 @@ class LedgerTest {
         return core;
     }
 
-    private static List<Reconciliation.Difference> differences(Database database, Core core) throws SQLException {
+    static List<Reconciliation.Difference> differences(Database database, Core core) throws SQLException {
         try (Sql sql = database.connectToRead()) {
             return new Reconciliation(new HistoryReader(sql, CLUSTER), core).differences();
         }
     }
 
-    private static List<String> everyRow(Database database) throws SQLException {
+    static List<String> everyRow(Database database) throws SQLException {
         List<String> rows = select(database, "select * from candles");
         for (Table table : Table.values()) {
             rows.addAll(select(database, "select * from " + table.label()));
@@ -448,7 +448,7 @@ class LedgerTest {
         return rows;
     }
 
-    private static List<String> select(Database database, String query) throws SQLException {
+    static List<String> select(Database database, String query) throws SQLException {
         try (Sql sql = database.connectToRead()) {
             return sql.list(query, row -> {
                 List<String> cells = new ArrayList<>();

@@ -9,6 +9,7 @@ import meridian.operator.cli.backup.RestoreCommand;
 import meridian.operator.cli.history.FillsCommand;
 import meridian.operator.cli.history.HashesCommand;
 import meridian.operator.cli.history.LostCommand;
+import meridian.operator.cli.history.MendCommand;
 import meridian.operator.cli.history.ReconcileCommand;
 import meridian.operator.cli.history.RehearseCommand;
 import meridian.operator.cli.history.ReplayCommand;
@@ -158,6 +159,7 @@ public final class Commands {
                             FillsCommand.class,
                             StatementCommand.class,
                             ReconcileCommand.class,
+                            MendCommand.class,
                             UpkeepCommands.PruneOrders.class,
                             UpkeepCommands.Rewind.class,
                             HashesCommand.class,

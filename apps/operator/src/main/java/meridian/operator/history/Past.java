@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,6 +20,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.core.Core;
+import meridian.history.Rerun;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
@@ -44,7 +47,7 @@ import meridian.stream.net.Source;
 import meridian.stream.net.StreamReader;
 
 /** A running cluster's history, read from its relays and snapshotters. Nothing here publishes anything. */
-public final class Past implements AutoCloseable {
+public final class Past implements Rerun.Records, AutoCloseable {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final String VOUCHED_FOR =
@@ -79,6 +82,7 @@ public final class Past implements AutoCloseable {
         return highestAtRelays(NodeStatus::sequence);
     }
 
+    @Override
     public Timelines timelines() {
         Source relay = new Source(Clock.SYSTEM, network, relays().get(0));
         for (long startNanos = System.nanoTime(); relay.timelines().isEmpty(); network.poll(POLL_NANOS)) {
@@ -127,6 +131,7 @@ public final class Past implements AutoCloseable {
         }
     }
 
+    @Override
     public void read(long from, long to, RecordHandler handler) {
         readWhile(from, to, () -> true, handler);
     }
@@ -209,6 +214,41 @@ public final class Past implements AutoCloseable {
         rejectedRecords(core.sequence()).forEach(core::reject);
         read(core.sequence() + 1, sequence, core);
         return core;
+    }
+
+    @Override
+    public Core earliestCore(OutputHandler laterOutput) {
+        long oldest = oldest();
+        long earliest = oldest <= 1
+                ? 0
+                : cluster.config().nodes(NodeRole.SNAPSHOTTER).stream()
+                        .flatMapToLong(holder -> LongStream.of(snapshotsOf(holder)))
+                        .filter(snapshot -> snapshot + 1 >= oldest)
+                        .min()
+                        .orElseThrow(() ->
+                                new OperatorException("no snapshotter that answers has a snapshot to start from"));
+        return coreAt(earliest, laterOutput);
+    }
+
+    /** By node ID, from the matching replicas that reach a new record in time. They soon forget it. */
+    public Map<Integer, Long> chainsAt(long sequence) {
+        List<NodeConfig> replicas = cluster.config().nodes(NodeRole.MATCHING);
+        Map<Integer, Long> chains = new HashMap<>();
+        Map<NodeConfig, CompletableFuture<?>> questions = new HashMap<>();
+        long startNanos = System.nanoTime();
+        while (chains.size() < replicas.size() && System.nanoTime() - startNanos < PATIENCE_NANOS) {
+            questions.values().removeIf(CompletableFuture::isDone);
+            replicas.stream()
+                    .filter(replica -> !chains.containsKey(replica.id()) && !questions.containsKey(replica))
+                    .forEach(replica -> questions.put(
+                            replica,
+                            peers.chains(replica, sequence, sequence)
+                                    .thenAccept(answer ->
+                                            LongStream.of(answer).forEach(chain -> chains.put(replica.id(), chain)))));
+            network.poll(POLL_NANOS);
+            peers.expire(System.nanoTime());
+        }
+        return Map.copyOf(chains);
     }
 
     /** The votes that reject a record come after it, so a replay goes by what the replicas have found. */

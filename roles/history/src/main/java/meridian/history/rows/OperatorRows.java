@@ -62,7 +62,7 @@ final class OperatorRows {
     }
 
     /** The core ignores the version in a request's header, so this must too. */
-    private static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer request) {
+    static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer request) {
         decoder.wrap(request, Envelope.HEADER_BYTES, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         return decoder;
     }

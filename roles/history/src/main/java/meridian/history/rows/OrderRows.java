@@ -39,7 +39,7 @@ final class OrderRows {
 
     /** Only its request has all of a plain order's terms. */
     void onAccepted(Batch batch, int sessionId, DirectBuffer response, int offset, DirectBuffer request) {
-        order.wrapAndApplyHeader(request, 0, header);
+        OperatorRows.read(order, request);
         acceptance(batch, sessionId, response, offset)
                 .add(order.orderType())
                 .add(order.timeInForce())

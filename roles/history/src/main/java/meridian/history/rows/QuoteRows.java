@@ -22,10 +22,10 @@ final class QuoteRows {
     }
 
     /** For any request, which the core has yet to apply. */
-    void beforeRequest(int sessionId, DirectBuffer request, int offset, int length) {
-        if (length >= Envelope.HEADER_BYTES + Quotes.blockLength(0)
-                && Envelope.templateId(request, offset) == MassQuoteDecoder.TEMPLATE_ID) {
-            quote.wrap(request, offset + Envelope.HEADER_BYTES, Quotes.blockLength(0), MassQuoteDecoder.SCHEMA_VERSION);
+    void beforeRequest(int sessionId, DirectBuffer request) {
+        if (request.capacity() >= Envelope.HEADER_BYTES + Quotes.blockLength(0)
+                && Envelope.templateId(request, 0) == MassQuoteDecoder.TEMPLATE_ID) {
+            quote.wrap(request, Envelope.HEADER_BYTES, Quotes.blockLength(0), MassQuoteDecoder.SCHEMA_VERSION);
             before.clear();
             state.quotes(sessionId, quote.instrumentId()).forEach(order -> before.put(order.orderRef(), order));
         }

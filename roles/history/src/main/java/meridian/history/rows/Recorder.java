@@ -2,6 +2,7 @@ package meridian.history.rows;
 
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
+import meridian.history.HistoryException;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
@@ -10,6 +11,7 @@ import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
@@ -67,7 +69,8 @@ public final class Recorder implements RecordHandler {
         }
         output.clear();
         if (kind == RecordKind.REQUEST) {
-            quotes.beforeRequest(writerId, payload, offset, length);
+            unwrap(payload, offset, length);
+            quotes.beforeRequest(writerId, request);
         }
         core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         if (sequence < firstRecorded) {
@@ -77,10 +80,25 @@ public final class Recorder implements RecordHandler {
         if (kind == RecordKind.SERVICE && writerId == SEQUENCERS) {
             StateRows.addTimelines(batch, core, sequence);
         }
-        request.wrap(payload, offset, length);
-        for (int index = 0; index < output.count(); index++) {
-            addRows(output.key(index), output.bytes(), output.offset(index));
+        try {
+            for (int index = 0; index < output.count(); index++) {
+                addRows(output.key(index), output.bytes(), output.offset(index));
+            }
+        } catch (RuntimeException e) {
+            // The core has taken the record, so this must not pass for a poisoned one.
+            throw new HistoryException("this build cannot make the rows of record " + sequence + ": " + e, e);
         }
+    }
+
+    /**
+     * Finds the request that an outcome speaks of. A {@code FixRequest} stays as it is: the responses to its orders say all, and its
+     * {@code Done} answers a question whose cargo has not been acted on.
+     */
+    private void unwrap(DirectBuffer payload, int offset, int length) {
+        boolean isOnce =
+                length >= Envelope.HEADER_BYTES && Envelope.templateId(payload, offset) == OnceDecoder.TEMPLATE_ID;
+        int cargo = isOnce ? Envelope.cargoOffset(payload, offset, length) : 0;
+        request.wrap(payload, offset + cargo, length - cargo);
     }
 
     public int rowCount() {

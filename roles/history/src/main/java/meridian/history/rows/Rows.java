@@ -57,6 +57,18 @@ public final class Rows {
         return cells.getLong(row * width + column);
     }
 
+    /** Each is a {@code Long}, a {@code String} or null. */
+    public Object[] values(int row) {
+        Object[] values = new Object[width];
+        for (int column = 0; column < width; column++) {
+            values[column] = text(row, column);
+            if (values[column] == null && number(row, column) != NULL) {
+                values[column] = number(row, column);
+            }
+        }
+        return values;
+    }
+
     /** Null unless the cell holds one. */
     public String text(int row, int column) {
         long place = number(row, column);

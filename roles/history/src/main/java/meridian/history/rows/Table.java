@@ -30,6 +30,12 @@ public enum Table {
         return columns;
     }
 
+    /** The statement that adds one row. */
+    public String insertion() {
+        return "insert into %s (%s) values (%s)"
+                .formatted(label(), String.join(", ", columns), "?" + ", ?".repeat(columns.size() - 1));
+    }
+
     public String label() {
         return name().toLowerCase(Locale.ROOT);
     }

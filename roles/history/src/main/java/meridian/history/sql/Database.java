@@ -30,5 +30,11 @@ public interface Database {
     /** For a command that deletes or moves rows. */
     Sql connectToMaintain() throws SQLException;
 
+    /** Fails while a dump is being loaded, when its tables could be taken for those of a new database. */
+    void requireWhole(Sql sql) throws SQLException;
+
+    /** The hidden column that tells two equal rows apart. */
+    String rowId();
+
     void insert(Sql sql, Table table, Rows rows) throws SQLException;
 }

@@ -74,8 +74,12 @@ public final class HistoryWriter implements AutoCloseable {
 
     private <T> T inTransaction(SqlCall<T> work) throws SQLException {
         try {
-            if (sql == null) {
+            boolean isNew = sql == null;
+            if (isNew) {
                 sql = database.connectToAppend();
+            }
+            database.requireWhole(sql);
+            if (isNew) {
                 database.migrate();
             }
             T result = work.call();

@@ -13,6 +13,7 @@ final class Migrations {
         try {
             Flyway.configure()
                     .dataSource(source)
+                    .group(true) // No table is ever there without its guard.
                     .locations(Stream.of(folders)
                             .map(folder -> "meridian/history/migrations/" + folder)
                             .toArray(String[]::new))

@@ -3,10 +3,13 @@ package meridian.history.sql;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.history.rows.Rows;
 import meridian.history.rows.Table;
 import meridian.platform.config.DatabaseFile;
+import org.agrona.CloseHelper;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -48,22 +51,50 @@ final class PostgresDatabase implements Database {
         PGSimpleDataSource source = source();
         source.setSocketTimeout(2 * SERVING_SECONDS);
         // The planner misjudges large accounts, and would read all their rows, or everybody's, for one page.
-        // one page.
         source.setOptions("-c enable_seqscan=off -c enable_bitmapscan=off -c jit=off -c statement_timeout="
                 + SERVING_SECONDS + "s");
         return reading(source);
     }
 
-    private static Sql reading(PGSimpleDataSource source) throws SQLException {
+    private Sql reading(PGSimpleDataSource source) throws SQLException {
         Connection connection = source.getConnection();
         connection.setReadOnly(true);
         connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-        return new Sql(connection);
+        Sql sql = new Sql(connection);
+        try {
+            requireWhole(sql);
+            sql.commit();
+            return sql;
+        } catch (SQLException e) {
+            CloseHelper.quietClose(sql);
+            throw e;
+        }
     }
 
     @Override
     public Sql connectToMaintain() throws SQLException {
         return new Sql(source().getConnection());
+    }
+
+    /** Every table has an index, which a dump makes only after it has loaded the rows. */
+    @Override
+    public void requireWhole(Sql sql) throws SQLException {
+        String[] tables = Stream.concat(
+                        Stream.of("progress", "candles"),
+                        Stream.of(Table.values()).map(Table::label))
+                .toArray(String[]::new);
+        List<String> unfinished = sql.list("""
+                select name from unnest(?) as name
+                where to_regclass(name) is not null and not exists (select from pg_index where indrelid = to_regclass(name))""", row -> row.getString(1), (Object) tables);
+        if (!unfinished.isEmpty()) {
+            throw new SQLException(
+                    "a dump has not been loaded to its end, since the table " + unfinished.get(0) + " has no index");
+        }
+    }
+
+    @Override
+    public String rowId() {
+        return "ctid";
     }
 
     @Override

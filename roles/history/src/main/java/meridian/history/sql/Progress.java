@@ -43,6 +43,12 @@ public record Progress(
                 .findFirst();
     }
 
+    /** Also keeps out every other writer until the transaction ends. */
+    static Optional<Progress> lock(Sql sql) throws SQLException {
+        sql.update("update progress set singleton = 1");
+        return read(sql);
+    }
+
     public void requireCluster(long id) {
         if (clusterId != id) {
             throw new HistoryException("the database holds the history of cluster %016x, and this is cluster %016x"

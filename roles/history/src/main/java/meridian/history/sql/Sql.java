@@ -58,6 +58,13 @@ public final class Sql implements AutoCloseable {
         }
     }
 
+    /** For a result that is read beside others. Its statement lasts as long as the connection. */
+    ResultSet open(String text, Object... values) throws SQLException {
+        PreparedStatement statement = connection.prepareStatement(text);
+        statement.setFetchSize(ROWS_PER_FETCH);
+        return bind(statement, values).executeQuery();
+    }
+
     public <T> List<T> list(String text, RowReader<T> reader, Object... values) throws SQLException {
         List<T> all = new ArrayList<>();
         forEach(text, row -> all.add(reader.read(row)), values);

@@ -48,20 +48,16 @@ final class SqliteDatabase implements Database {
 
     @Override
     public void insert(Sql sql, Table table, Rows rows) throws SQLException {
-        String statement = "insert into %s (%s) values (%s)"
-                .formatted(table.label(), String.join(", ", table.columns()), "?" + ", ?".repeat(rows.width() - 1));
-        sql.updateForEach(statement, IntStream.range(0, rows.count()).mapToObj(row -> values(rows, row)));
+        sql.updateForEach(table.insertion(), IntStream.range(0, rows.count()).mapToObj(rows::values));
     }
 
-    private static Object[] values(Rows rows, int row) {
-        Object[] values = new Object[rows.width()];
-        for (int column = 0; column < values.length; column++) {
-            values[column] = rows.text(row, column);
-            if (values[column] == null && rows.number(row, column) != Rows.NULL) {
-                values[column] = rows.number(row, column);
-            }
-        }
-        return values;
+    /** A file is restored whole. */
+    @Override
+    public void requireWhole(Sql sql) {}
+
+    @Override
+    public String rowId() {
+        return "rowid";
     }
 
     private DataSource source(SQLiteConfig config) throws SQLException {

@@ -12,11 +12,10 @@ public final class Upkeep {
 
     /** Moves the rows of records that the venue has given up into tables of their own, and returns how many each has got. */
     public static Map<String, Long> rewind(Sql sql, long clusterId) throws SQLException {
-        sql.update("update progress set singleton = 1"); // For its lock.
-        Progress progress = Progress.read(sql)
+        Progress progress = Progress.lock(sql)
                 .filter(found -> found.abandonedAfter().isPresent())
-                .orElseThrow(
-                        () -> new HistoryException("the history role has found no abandoned records in the database"));
+                .orElseThrow(() -> new HistoryException(
+                        "the history role has found no abandoned records in the database; is its node running?"));
         progress.requireCluster(clusterId);
         long after = progress.abandonedAfter().orElseThrow();
         if (after < progress.openedAt()) {
@@ -27,7 +26,7 @@ public final class Upkeep {
         for (Table table : Table.values()) {
             moved.put(
                     "abandoned_" + table.label(),
-                    setAside(sql, table.label(), after, progress.timelines().currentId()));
+                    setAside(sql, table, progress.timelines().currentId(), "sequence > ?", after));
         }
         CandleTable.rebuildAfter(sql, after);
         sql.update("update progress set sequence = ?, abandoned_after = null", after);
@@ -35,26 +34,29 @@ public final class Upkeep {
         return moved;
     }
 
-    private static long setAside(Sql sql, String table, long after, long timelineId) throws SQLException {
+    static long setAside(Sql sql, Table table, long timelineId, String condition, Object value) throws SQLException {
         sql.update(
                 "create table if not exists abandoned_%1$s as select cast(0 as bigint) as abandoned_timeline_id, * from %1$s where false"
-                        .formatted(table));
+                        .formatted(table.label()));
         sql.update(
-                "insert into abandoned_%1$s select ?, * from %1$s where sequence > ?".formatted(table),
+                "insert into abandoned_%1$s select ?, * from %1$s where %2$s".formatted(table.label(), condition),
                 timelineId,
-                after);
-        return sql.update("delete from %s where sequence > ?".formatted(table), after);
+                value);
+        return sql.update("delete from %s where %s".formatted(table.label(), condition), value);
     }
 
-    /** Deletes the events of orders that were cancelled before a time without a fill, and returns how many. */
-    public static long pruneOrders(Sql sql, long clusterId, long beforeNanos) throws SQLException {
-        Progress.read(sql).ifPresent(progress -> progress.requireCluster(clusterId));
-        sql.commit(); // SQLite cannot write in a transaction that has read what the role has since changed.
+    /**
+     * Deletes the events of orders that were cancelled before a time without a fill, and returns how many.
+     *
+     * @param through the last record that is known to be the venue's. A cancel that it has given up leaves its order open
+     */
+    public static long pruneOrders(Sql sql, long through, long beforeNanos) throws SQLException {
         long deleted = sql.update("""
                 delete from order_events where (account_id, session_id, order_ref) in (
-                    select account_id, session_id, order_ref from order_events where event = 'Cancelled' and time_nanos < ?
+                    select account_id, session_id, order_ref from order_events
+                    where event = 'Cancelled' and time_nanos < ? and sequence <= ?
                     except
-                    select account_id, session_id, order_ref from fills)""", beforeNanos);
+                    select account_id, session_id, order_ref from fills)""", beforeNanos, through);
         sql.commit();
         return deleted;
     }

@@ -2,7 +2,6 @@ package meridian.operator.cli.history;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.OptionalLong;
 import meridian.history.HistoryException;
 import meridian.history.read.HistoryReader;
 import meridian.history.sql.Database;
@@ -12,9 +11,9 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
-import meridian.operator.cluster.NodeStatus;
-import meridian.platform.NodeRole;
+import meridian.operator.history.Past;
 import meridian.platform.config.DatabaseFile;
+import meridian.stream.block.Timelines;
 
 /** A command that goes straight to the history's database. It works while the cluster is down. */
 abstract class DatabaseCommand extends ClusterCommand {
@@ -30,32 +29,61 @@ abstract class DatabaseCommand extends ClusterCommand {
         try {
             return run(database, cluster);
         } catch (SQLException e) {
-            throw new OperatorException(database + ": " + e.getMessage(), e);
+            throw failureOf(database, e);
         } catch (HistoryException e) {
             throw new OperatorException(e.getMessage(), e);
         }
     }
 
-    /** Waits a moment for all that had happened before the call, and says so if the history still lacks some of it. */
+    static OperatorException failureOf(Database database, SQLException cause) {
+        return new OperatorException(database + ": " + cause.getMessage(), cause);
+    }
+
     final HistoryReader readLatest(Sql sql, Cluster cluster) throws SQLException {
-        OptionalLong head = cluster.statuses(cluster.config().nodes(NodeRole.RELAY)).stream()
-                .filter(NodeStatus::answered)
-                .mapToLong(NodeStatus::sequence)
-                .max();
+        return readLatest(sql, cluster, new RelayHeads(cluster));
+    }
+
+    /**
+     * Waits a moment for all that had happened before the call, and says so if the history still lacks some of it. It refuses one with
+     * records that the venue has given up, whether or not the role has noticed.
+     */
+    final HistoryReader readLatest(Sql sql, Cluster cluster, RelayHeads heads) throws SQLException {
         long deadlineNanos = System.nanoTime() + CATCH_UP_PATIENCE.toNanos();
-        while (Progress.read(sql).map(Progress::sequence).orElse(0L) < head.orElse(0)
-                && System.nanoTime() - deadlineNanos < 0) {
+        while (Progress.read(sql).map(heads::areBeyond).orElse(true) && System.nanoTime() - deadlineNanos < 0) {
             sql.commit();
             Await.pause(PAUSE);
         }
         HistoryReader history = new HistoryReader(sql, cluster.config().id());
         Progress progress = history.progress();
-        if (progress.sequence() < head.orElse(Long.MAX_VALUE)) {
+        if (!heads.vouchFor(progress) || heads.areBeyond(progress)) {
+            boolean isTheVenues =
+                    heads.vouchFor(progress) || (heads.areBeyond(progress) && checkTimelines(progress, cluster));
             err().printf(
-                            "Note: the history ends at record %d of %s, and may lack later ones.%n",
-                            progress.sequence(), Period.format(progress.timeNanos()));
+                            "Note: the history ends at record %d of %s, and may lack later ones.%s%n",
+                            progress.sequence(),
+                            Period.format(progress.timeNanos()),
+                            isTheVenues
+                                    ? ""
+                                    : " The venue could not be asked whether it has given any of its records up.");
         }
         return history;
+    }
+
+    /** Returns false if the venue's cannot be had, as on a machine without a replica's key. */
+    private static boolean checkTimelines(Progress progress, Cluster cluster) {
+        try (Past past = new Past(cluster)) {
+            requireSameHistory(progress, past.timelines());
+            return true;
+        } catch (OperatorException outOfReach) {
+            return false;
+        }
+    }
+
+    static void requireSameHistory(Progress progress, Timelines venue) {
+        long shared = progress.sharedThrough(venue);
+        if (shared < progress.sequence()) {
+            throw progress.abandoned(shared);
+        }
     }
 
     final void noteIfBeforeOpening(HistoryReader history, long fromNanos) {

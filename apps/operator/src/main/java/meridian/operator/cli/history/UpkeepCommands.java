@@ -2,8 +2,10 @@ package meridian.operator.cli.history;
 
 import java.sql.SQLException;
 import meridian.history.sql.Database;
+import meridian.history.sql.Progress;
 import meridian.history.sql.Sql;
 import meridian.history.sql.Upkeep;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.Table;
 import meridian.operator.cluster.Cluster;
 import picocli.CommandLine.Command;
@@ -42,10 +44,19 @@ public final class UpkeepCommands {
 
         @Override
         int run(Database database, Cluster cluster) throws SQLException {
+            RelayHeads heads = new RelayHeads(cluster);
+            Progress progress;
+            try (Sql sql = database.connectToRead()) {
+                progress = readLatest(sql, cluster, heads).progress();
+            }
+            if (!heads.vouchFor(progress)) {
+                throw new OperatorException(
+                        "nothing was deleted, since no relay confirms that the history's cancels stand; start the venue and its history node");
+            }
             try (Sql sql = database.connectToMaintain()) {
                 out().printf(
                                 "Deleted %d rows of order_events.%n",
-                                Upkeep.pruneOrders(sql, cluster.config().id(), beforeNanos));
+                                Upkeep.pruneOrders(sql, progress.sequence(), beforeNanos));
             }
             return 0;
         }
