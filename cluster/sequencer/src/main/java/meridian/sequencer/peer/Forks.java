@@ -42,10 +42,14 @@ public final class Forks {
      */
     public Optional<Timelines> successor() {
         Timelines own = roll.history().timelines();
+        // A promotion that has not begun may have lost to another operator's.
+        boolean mayHaveLost =
+                own.currentId() < 0 && own.beginsAfter(roll.history().sequence() - 1);
         return Stream.concat(otherSite.stream(), peers.stream().filter(Peer::hasAnotherHistory))
                 .map(Peer::history)
-                .filter(theirs ->
-                        !own.isEmpty() && theirs.timelines().promotions() > own.promotions() && isDecided(theirs))
+                .filter(theirs -> theirs.timelines().promotions()
+                        > own.promotions() - (mayHaveLost && theirs.forksFrom(roll.history()) ? 1 : 0))
+                .filter(theirs -> !own.isEmpty() && isDecided(theirs))
                 .map(HistoryEnd::timelines)
                 .findFirst();
     }
