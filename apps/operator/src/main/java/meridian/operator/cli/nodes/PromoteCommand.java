@@ -188,6 +188,7 @@ public final class PromoteCommand extends ClusterCommand {
     }
 
     /** The answers are in the cluster file's order. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Each answer is joined.
     private Map<NodeConfig, JsonNode> askAMajority(String action, Map<String, String> parameters, String otherwise) {
         List<NodeConfig> sequencers = site.nodes(NodeRole.SEQUENCER);
         Map<NodeConfig, CompletableFuture<JsonNode>> asked = new LinkedHashMap<>();
