@@ -72,6 +72,7 @@ class MigrationTest {
             assertThat(Shell.succeed(
                             directory, "replay --from " + heard + " --files " + directory.resolve("relay-2/format-6")))
                     .startsWith(heard + "  ");
+            assertThat(Shell.succeed(directory, "rehearse 2")).contains("would have gone differently");
             assertThat(Shell.on(directory, "migrate --undo").output()).contains("still running");
 
             Shell.succeed(directory, "down");

@@ -218,8 +218,13 @@ public final class Past implements Rerun.Records, AutoCloseable {
 
     @Override
     public Core earliestCore(OutputHandler laterOutput) {
+        return coreAt(earliestState(), laterOutput);
+    }
+
+    /** The first record after which the state can be had, and the stream goes on. */
+    public long earliestState() {
         long oldest = oldest();
-        long earliest = oldest <= 1
+        return oldest <= 1
                 ? 0
                 : cluster.config().nodes(NodeRole.SNAPSHOTTER).stream()
                         .flatMapToLong(holder -> LongStream.of(snapshotsOf(holder)))
@@ -227,7 +232,6 @@ public final class Past implements Rerun.Records, AutoCloseable {
                         .min()
                         .orElseThrow(() ->
                                 new OperatorException("no snapshotter that answers has a snapshot to start from"));
-        return coreAt(earliest, laterOutput);
     }
 
     /** By node ID, from the matching replicas that reach a new record in time. They soon forget it. */

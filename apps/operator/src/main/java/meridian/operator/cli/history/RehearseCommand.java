@@ -35,7 +35,7 @@ public final class RehearseCommand extends ClusterCommand {
         }
         try (Past past = new Past(target.cluster())) {
             long last = past.head();
-            long first = Math.max(1, last - records + 1);
+            long first = Math.max(past.earliestState(), last - records) + 1;
             Map<String, Long> changes = new Rehearsal().run(past, rules, first, last, out());
             out().printf(
                             "%nUnder rules %d, %,d of the records %d to %d would have gone differently.%n",
