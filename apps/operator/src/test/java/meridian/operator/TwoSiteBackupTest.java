@@ -44,6 +44,8 @@ class TwoSiteBackupTest {
 
             Shell.succeed(sites.fileThatReachesBoth(), "backup --to " + place);
 
+            String replayed = Shell.on(sites.fileThatReachesBoth(), "hashes --replay --at " + confirmed)
+                    .output();
             sites.kill(EAST);
             String hash = BackupScene.found(
                     "with the hash (\\p{XDigit}{16})",
@@ -51,6 +53,7 @@ class TwoSiteBackupTest {
             assertThat(Shell.on(sites.at(WEST).directory(), "hashes --replay --at " + confirmed)
                             .output())
                     .contains(hash);
+            assertThat(replayed).containsPattern("replayed here\\) +" + hash);
             assertThat(place.resolve(Names.ofSnapshot(abandoned))).doesNotExist();
         }
     }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.core.Core;
@@ -84,10 +86,14 @@ public final class Past implements Rerun.Records, AutoCloseable {
 
     @Override
     public Timelines timelines() {
-        Source relay = new Source(Clock.SYSTEM, network, relays().get(0));
+        return timelinesAt(relays().get(0));
+    }
+
+    private Timelines timelinesAt(InetSocketAddress address) {
+        Source relay = new Source(Clock.SYSTEM, network, address);
         for (long startNanos = System.nanoTime(); relay.timelines().isEmpty(); network.poll(POLL_NANOS)) {
             if (System.nanoTime() - startNanos > PATIENCE_NANOS) {
-                throw new OperatorException("the relay at " + relays().get(0) + " does not answer");
+                throw new OperatorException("the relay at " + address + " does not answer");
             }
             relay.follow(Feed.STATUS, 1, System.nanoTime());
         }
@@ -113,13 +119,28 @@ public final class Past implements Rerun.Records, AutoCloseable {
             throw new OperatorException("no relay answers");
         }
         answers.forEach(Past::requireItsVersion);
+        List<NodeStatus> candidates = withoutSuperseded(answers);
         return Stream.of("timeline_current", "stream_trusted")
-                .map(gauge -> answers.stream()
+                .map(gauge -> candidates.stream()
                         .filter(status -> status.number(gauge) == 1)
                         .toList())
                 .filter(relays -> !relays.isEmpty())
                 .findFirst()
                 .orElseThrow(() -> new OperatorException("no relay answers " + VOUCHED_FOR));
+    }
+
+    /** A site that has not heard of a promotion goes on calling itself current. */
+    private List<NodeStatus> withoutSuperseded(List<NodeStatus> answers) {
+        List<NodeStatus> trusted = answers.stream()
+                .filter(relay -> relay.number("stream_trusted") == 1)
+                .toList();
+        if (trusted.stream().map(relay -> relay.text("timeline")).distinct().count() <= 1) {
+            return answers;
+        }
+        Map<Integer, List<NodeStatus>> byPromotions = trusted.stream()
+                .collect(Collectors.groupingBy(
+                        relay -> timelinesAt(relay.node().peerAddress()).promotions()));
+        return byPromotions.get(Collections.max(byPromotions.keySet()));
     }
 
     /** Its link would be refused, which would look as if it lacked the records. */
