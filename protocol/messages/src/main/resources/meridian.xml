@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- What each message means is in docs/rules.md. Fields may be appended, never moved or retyped. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
-                   package="meridian.protocol.sbe" id="7" version="4" byteOrder="littleEndian">
+                   package="meridian.protocol.sbe" id="7" version="5" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -166,6 +166,11 @@
       <validValue name="BookCrossed" sinceVersion="4">83</validValue>
       <validValue name="Replayed" sinceVersion="4">84</validValue>
       <validValue name="TooManySubAccounts" sinceVersion="4">100</validValue>
+    </enum>
+    <enum name="LogonBar" encodingType="uint8" sinceVersion="5">
+      <validValue name="None" sinceVersion="5">0</validValue>
+      <validValue name="AccessEnded" sinceVersion="5">1</validValue>
+      <validValue name="Superseded" sinceVersion="5">2</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -682,6 +687,8 @@
     <field name="fixesCompId" id="4" type="Flag"/>
     <field name="senderCompId" id="5" type="CompId"/>
     <field name="resets" id="6" type="Flag" sinceVersion="4"/>
+    <field name="firstUnseen" id="7" type="int64" sinceVersion="5"/>
+    <field name="passwordMark" id="8" type="int64" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="ClearingResume" id="76" sinceVersion="3">
     <field name="sessionId" id="1" type="int32"/>
@@ -1040,6 +1047,7 @@
     <field name="accepted" id="9" type="Flag"/>
     <field name="senderCompId" id="10" type="CompId"/>
     <field name="origin" id="11" type="int64" sinceVersion="4"/>
+    <field name="bar" id="12" type="LogonBar" sinceVersion="5"/>
   </sbe:message>
   <!-- In the stream of a trader's FIX session. It has all that its FIX message needs, so any front end can send that again. -->
   <sbe:message name="FixOrderReport" id="187" sinceVersion="4">

@@ -24,13 +24,14 @@ import meridian.platform.NodeConfig;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.FreePorts;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The steps of docs/standby.md, on a venue that release 0.3.0 has founded and that trades throughout. testing/standby/add runs it. */
+/** The steps of docs/standby.md, on a venue that the release before has founded and that trades throughout. testing/standby/add runs it. */
 class AddingAStandby {
     private static final Launch LAUNCH = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
 
@@ -69,7 +70,7 @@ class AddingAStandby {
                 .set(Setting.INITIAL_RETENTION_S, 30)
                 .set(Setting.RETAIN_MESSAGES, 10_000)
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, 4_000);
-        Distribution older = Distribution.at(OldCluster.builtBy("../../.ci/old-release", "0.3.0"));
+        Distribution older = Distribution.at(OldCluster.builtBy("../../.ci/old-release", "last-version"));
         east = LocalCluster.create(layout, node -> LAUNCH.with(older));
         east.form(Set.of());
         east.awaitReady(PATIENCE);
@@ -86,8 +87,8 @@ class AddingAStandby {
 
     private void upgrade() {
         new RollingUpgrade(east, Distribution.current(), line -> {}).run();
-        meridian("cluster-version --activate 4");
-        meridian("cluster-version --finalise 4");
+        meridian("cluster-version --activate " + KnownVersions.ALL.newest());
+        meridian("cluster-version --finalise " + KnownVersions.ALL.newest());
     }
 
     private void addWestToTheFile() throws IOException {

@@ -3,7 +3,6 @@ package meridian.operator;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static meridian.operator.venue.ExampleVenue.BOB;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -15,12 +14,10 @@ import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.client.Trigger;
 import meridian.operator.venue.Venue;
-import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Side;
 
-/** Uses what cluster version 4 adds while it can still be rolled back, on a book that the old release's clients leave alone. */
+/** Uses the newest kinds of order while the cluster version can still be rolled back, on a book that the old release's clients leave alone. */
 final class NewOrderTypes implements AutoCloseable {
-    static final int VERSION = 4;
 
     private static final int ETHER = 2;
     private static final long BEST_ASK = 300_150;
@@ -31,7 +28,7 @@ final class NewOrderTypes implements AutoCloseable {
     private final TraderClient alice;
     private volatile String timeline;
 
-    /** Trades a stop and a quote, and leaves three orders that version 3 cannot hold and one that it can. */
+    /** Trades a stop and a quote, and leaves four orders open. */
     NewOrderTypes(Venue venue) {
         this.venue = venue;
         alice = venue.as(ALICE).trader(session -> session.onTimeline(name -> timeline = name), inbox);
@@ -52,17 +49,9 @@ final class NewOrderTypes implements AutoCloseable {
                 .containsExactly(BEST_ASK - 1, BEST_ASK);
     }
 
-    void expectToBeToldOfTheRollback() {
-        assertThatThrownBy(() -> Venue.outcome(alice.quote(MassQuote.on(ETHER))))
-                .hasMessageContaining("UnknownRequest");
-        assertThat(inbox.all(Response.OrderCancelled.class))
-                .hasSize(3)
-                .allMatch(cancel -> cancel.reason() == CancelReason.RulesChanged);
-    }
-
-    /** The older release must hand over responses that it cannot read, and still have the plain order. */
+    /** The older release must hand over responses of a version that it lacks, and still have every order. */
     void expectTheOlderReleaseToHaveKeptAll() {
-        assertThat(Venue.outcome(alice.massCancel(ETHER)).count()).isEqualTo(1);
+        assertThat(Venue.outcome(alice.massCancel(ETHER)).count()).isEqualTo(4);
         alice.close();
         List<Response> heard = inbox.all(Response.class);
         Inbox again = new Inbox();

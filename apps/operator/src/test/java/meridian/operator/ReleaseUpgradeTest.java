@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
@@ -60,18 +59,17 @@ class ReleaseUpgradeTest {
         } else {
             meridian("cluster-version --activate " + version);
         }
-        try (NewOrderTypes trader = tradeWhatIsNew()) {
+        try (NewOrderTypes trader = new NewOrderTypes(cluster.venue())) {
             assertThatThrownBy(() -> roll(older)).hasMessageContainingAll("nothing was stopped", "--roll-back");
             expectAgreement();
 
             meridian("cluster-version --roll-back");
-            Optional.ofNullable(trader).ifPresent(NewOrderTypes::expectToBeToldOfTheRollback);
             if (IN_FULL) {
                 roll(older);
             } else {
                 restartAllOn(older);
             }
-            Optional.ofNullable(trader).ifPresent(NewOrderTypes::expectTheOlderReleaseToHaveKeptAll);
+            trader.expectTheOlderReleaseToHaveKeptAll();
         }
         expectAgreement();
 
@@ -166,11 +164,6 @@ class ReleaseUpgradeTest {
         return named == null ? null : Path.of(named);
     }
 
-    /** Null on the way to any other version. */
-    private NewOrderTypes tradeWhatIsNew() {
-        return version == NewOrderTypes.VERSION ? new NewOrderTypes(cluster.venue()) : null;
-    }
-
     @AfterEach
     void stop() {
         CloseHelper.closeAll(cluster, outside);
@@ -213,7 +206,7 @@ class ReleaseUpgradeTest {
             restartAllOn(newer);
         }
         assertThat(activate().status()).isZero();
-        CloseHelper.close(tradeWhatIsNew());
+        new NewOrderTypes(cluster.venue()).close();
         meridian("cluster-version --finalise " + version);
         if (newerHome != null && newerHome.endsWith("next-version")) {
             outside.run(newerHome, "badge-account " + ExampleVenue.ALICE + " 7");

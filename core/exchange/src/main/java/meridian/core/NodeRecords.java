@@ -107,7 +107,9 @@ final class NodeRecords {
         } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)) {
             admin.firms().onReserveNumber(reserve);
         } else if (input.isWhole(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.resetsEncodingOffset())) {
-            input.zeroIfAbsent(ClearingLogonDecoder.resetsEncodingOffset(), ClearingLogonDecoder.BLOCK_LENGTH);
+            input.zeroIfAbsent(
+                    ClearingLogonDecoder.resetsEncodingOffset(), ClearingLogonDecoder.firstUnseenEncodingOffset());
+            input.zeroIfAbsent(ClearingLogonDecoder.firstUnseenEncodingOffset(), ClearingLogonDecoder.BLOCK_LENGTH);
             admin.firms().onLogon(clearingLogon);
         } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.BLOCK_LENGTH)) {
             admin.firms().onResume(clearingResume);

@@ -1,5 +1,6 @@
 package meridian.core;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FIVE;
 import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +31,7 @@ class CoreFuzzTest {
     private static final int OPENING_RECORDS = 2_000;
     private static final int CHOICE_BYTES = 4_000;
     private static final List<Opening> OPENINGS =
-            List.of(opening(3), opening(VERSION_FOUR + 1), opening(VERSION_FOUR + 3));
+            List.of(opening(3), opening(VERSION_FOUR + 1), opening(VERSION_FOUR + 3), opening(VERSION_FIVE + 1));
 
     private record Opening(byte[] snapshot, Tape.Player rest) {}
 

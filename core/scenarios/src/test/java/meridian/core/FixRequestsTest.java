@@ -16,6 +16,7 @@ import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.PasswordMark;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.ClearingLogonEncoder;
@@ -166,6 +167,32 @@ class FixRequestsTest {
             send.request(alice.session());
             hears("Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value());
         }
+    }
+
+    @Test
+    void aResetThatWasCheckedBeforeTheLastLogonOrAgainstAnotherPasswordResetsNothing() {
+        buy("a", 5, 98);
+        long mark = PasswordMark.of(exchange.core.session(alice.session()).credential());
+
+        reset(logon, mark);
+        hears("logon No: received 2, origin 0");
+        reset(logon + 1, mark + 1);
+        hears("logon No: received 2, origin 0");
+        buy("b", 5, 98);
+        hears("Accepted b/: 0 filled and 5 open of 5, refusal 0");
+        reset(logon + 1, mark);
+        hears("logon Yes: received 0, origin 5");
+    }
+
+    private void reset(long firstUnseen, long passwordMark) {
+        send.write(new ClearingLogonEncoder()::wrapAndApplyHeader)
+                .sessionId(alice.session())
+                .msgSeqNum(1)
+                .senderCompId("OTHER")
+                .resets(Flag.Yes)
+                .firstUnseen(firstUnseen)
+                .passwordMark(passwordMark);
+        send.service(Sender.NODE);
     }
 
     private void logOn(long number, Flag resets) {

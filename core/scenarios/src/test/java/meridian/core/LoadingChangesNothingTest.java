@@ -1,5 +1,6 @@
 package meridian.core;
 
+import static meridian.reference.generate.SequenceGenerator.VERSION_FIVE;
 import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ class LoadingChangesNothingTest {
     static LongStream seeds() {
         long first = Long.getLong("loading.firstSeed", 1);
         return LongStream.range(first, first + Long.getLong("loading.seeds", 12))
-                .flatMap(seed -> LongStream.of(seed, VERSION_FOUR + seed));
+                .flatMap(seed -> LongStream.of(seed, VERSION_FOUR + seed, VERSION_FIVE + seed));
     }
 
     /** Most copies live for a few records, so that many states are saved. Some live for long, so that derived order can show. */

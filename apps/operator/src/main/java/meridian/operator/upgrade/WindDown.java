@@ -7,6 +7,7 @@ import meridian.client.RejectedException;
 import meridian.operator.cluster.Await;
 import meridian.operator.venue.Venue;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.version.ClusterVersions;
 
 /** Takes a venue back to its final cluster version, once it has cancelled the orders which that version lacks. */
 public final class WindDown {
@@ -14,7 +15,9 @@ public final class WindDown {
 
     /** Returns the number of the record from which the version is active. */
     public static long to(int version, OperatorClient operator) {
-        Venue.outcome(operator.prepareRollback());
+        if (version == ClusterVersions.FIRST) { // No later version lacks any kind of order.
+            Venue.outcome(operator.prepareRollback());
+        }
         return Await.found(
                 "the rollback",
                 Duration.ofMinutes(5),

@@ -7,9 +7,11 @@ import meridian.core.state.Sessions;
 import meridian.core.state.State;
 import meridian.core.wire.ClearingReports;
 import meridian.protocol.Credential;
+import meridian.protocol.PasswordMark;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.LogonBar;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
@@ -95,7 +97,10 @@ public final class ClearingFirms {
         boolean resets = isTraders && logon.resets() == Flag.Yes;
         boolean isInTurn =
                 !isTraders || logon.msgSeqNum() > session.received(); // Or its orders would be asked for again.
-        boolean accepted = isValid(compId) && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
+        LogonBar bar = barTo(logon);
+        boolean accepted = bar == LogonBar.None
+                && isValid(compId)
+                && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
         if (accepted) {
             if (isTraders || logon.fixesCompId() == Flag.Yes) {
                 session.setSenderCompId(compId);
@@ -113,7 +118,18 @@ public final class ClearingFirms {
             }
             session.setLogon(nextNumber());
         }
-        reports.logonAnswered(session, logon.token(), accepted);
+        reports.logonAnswered(session, logon.token(), accepted, bar);
+    }
+
+    /** A Logon can be sequenced long after its front end has checked it, and after its engine has given up on it. */
+    private LogonBar barTo(ClearingLogonDecoder logon) {
+        if (logon.firstUnseen() == 0) {
+            return LogonBar.None;
+        }
+        if (opened.isDisabled() || logon.passwordMark() != PasswordMark.of(state.logins.credential(session.id()))) {
+            return LogonBar.AccessEnded;
+        }
+        return session.logon() >= logon.firstUnseen() ? LogonBar.Superseded : LogonBar.None;
     }
 
     /** A connection that has lost the session may still pass on a rejection, since no engine would send that again. */

@@ -19,6 +19,7 @@ import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingNumberReservedEncoder;
 import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.LogonBar;
 
 /** What clearing firms are told. */
 public final class ClearingReports {
@@ -97,7 +98,7 @@ public final class ClearingReports {
         reserved.send(session.id(), counts.nextNumber());
     }
 
-    public void logonAnswered(ClearingSession session, long token, boolean accepted) {
+    public void logonAnswered(ClearingSession session, long token, boolean accepted, LogonBar bar) {
         answered.encoder
                 .token(token)
                 .sinceLastReport(counts.moveTo(session.id()).countSinceLastReport(false))
@@ -107,6 +108,7 @@ public final class ClearingReports {
                 .reportsKept(session.reportsKept())
                 .origin(origins.of(session.id()))
                 .accepted(accepted ? Flag.Yes : Flag.No)
+                .bar(bar)
                 .putSenderCompId(session.senderCompId(), 0);
         answered.send(session.id(), counts.nextNumber());
     }

@@ -14,6 +14,7 @@ import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
@@ -190,7 +191,8 @@ public final class Clearing extends FrontEnd {
         return hasRoomInSequence() && engine.mayReserve(nowNanos) ? ++lastToken : ReportStream.NO_TOKEN;
     }
 
-    void logOn(Engine engine, long token, Logon logon) {
+    /** The core refuses it if the password or the holder of the session has changed since it was checked. */
+    void logOn(Engine engine, long token, Logon logon, LoginVerdict checked) {
         submit(
                 engine,
                 begin(new ClearingLogonEncoder())
@@ -199,7 +201,9 @@ public final class Clearing extends FrontEnd {
                         .msgSeqNum(logon.msgSeqNum())
                         .fixesCompId(logon.lifelong() ? Flag.No : Flag.Yes)
                         .senderCompId(logon.compId())
-                        .resets(logon.resets() ? Flag.Yes : Flag.No));
+                        .resets(logon.resets() ? Flag.Yes : Flag.No)
+                        .firstUnseen(checked.lastResponse() + 1)
+                        .passwordMark(checked.passwordMark()));
     }
 
     void reserve(Engine engine, Reservation reservation) {

@@ -135,6 +135,8 @@ final class FixConnection extends ClientConnection {
     protected void drop(Notice.Code code, String reason) {
         if (mustBeHeardOut() && (code == Notice.Code.SLOW_READER || code == Notice.Code.CUT_OFF)) {
             refuse(reason);
+        } else if (claim() != null && verdict() == null && code == Notice.Code.TRY_AGAIN) {
+            refuse(reason);
         } else if (hasSpoken && logon == null && code == Notice.Code.TIMED_OUT) {
             refuse("no whole Logon has come: check its BodyLength, and that each field ends with the byte 1");
         } else {

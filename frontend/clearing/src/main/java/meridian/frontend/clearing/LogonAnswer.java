@@ -1,8 +1,10 @@
 package meridian.frontend.clearing;
 
 import meridian.protocol.Envelope;
+import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.LogonBar;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 
@@ -15,7 +17,10 @@ record LogonAnswer(
         long received,
         long resumeLimit,
         long reportsKept,
-        long origin) {
+        long origin,
+        LogonBar bar) {
+    static final String REPLACED = "the session has logged on through another connection";
+
     /** Null if the message is of another kind. */
     static LogonAnswer read(long number, DirectBuffer message, int offset) {
         if (Envelope.templateId(message, offset) != ClearingLogonAnsweredDecoder.TEMPLATE_ID) {
@@ -31,6 +36,24 @@ record LogonAnswer(
                 answer.received(),
                 answer.resumeLimit(),
                 answer.reportsKept(),
-                Math.max(0, answer.origin()));
+                Math.max(0, answer.origin()),
+                answer.bar());
+    }
+
+    /** Tells the engine why its Logon was not accepted. */
+    void refuse(Logon logon, FixConnection connection) {
+        if (bar == LogonBar.AccessEnded) {
+            connection.refuseAccess(Tag.PASSWORD, "the password has been changed, or the session disabled");
+        } else if (bar == LogonBar.Superseded) {
+            connection.refuse(REPLACED);
+        } else if (senderCompId.equals(logon.compId())) {
+            connection.refuse("MsgSeqNum too low, expecting " + (received + 1) + " but received " + logon.msgSeqNum()
+                    + ": if your numbers are lost, log on with ResetSeqNumFlag");
+        } else {
+            connection.refuseAccess(
+                    Tag.SENDER_COMP_ID,
+                    "the session belongs to SenderCompID '" + senderCompId
+                            + "': each engine needs a session of its own");
+        }
     }
 }

@@ -8,7 +8,6 @@ import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.protocol.ClearingStream;
 import meridian.protocol.fix.Fix;
-import meridian.protocol.fix.Tag;
 import org.agrona.DirectBuffer;
 
 /**
@@ -222,7 +221,7 @@ final class ReportStream {
         }
         reservedAtNanos = nowNanos;
         if (answer == null) {
-            clearing.logOn(engine, token, logon);
+            clearing.logOn(engine, token, logon, connection.verdict());
         } else {
             clearing.reserve(
                     engine, new Reservation(token, answer.number(), engine.owesRepeats() ? 0 : actedOn.getAsLong()));
@@ -232,21 +231,13 @@ final class ReportStream {
 
     private void leaveIfReplaced() {
         if (engine.newestLogon() > answer.number()) {
-            connection.refuse("the session has logged on through another connection");
+            connection.refuse(LogonAnswer.REPLACED);
         }
     }
 
     private void answerLogon() {
-        if (!answer.accepted() && answer.senderCompId().equals(logon.compId())) {
-            connection.refuse("MsgSeqNum too low, expecting " + (answer.received() + 1) + " but received "
-                    + logon.msgSeqNum() + ": if your numbers are lost, log on with ResetSeqNumFlag");
-            return;
-        }
         if (!answer.accepted()) {
-            connection.refuseAccess(
-                    Tag.SENDER_COMP_ID,
-                    "the session belongs to SenderCompID '" + answer.senderCompId()
-                            + "': each engine needs a session of its own");
+            answer.refuse(logon, connection);
             return;
         }
         long number = answer.number();

@@ -177,7 +177,7 @@ public abstract class ClientConnection {
     protected final void logIn(String username, String password) {
         login = new Login(this, frontEnd, username, password);
         frontEnd.connections.onClaim(this);
-        login.poll();
+        frontEnd.earlyLogins.add(login);
         if (frontEnd.supply() != Supply.PROMPT) {
             onSupplyChanged();
         }
@@ -186,6 +186,11 @@ public abstract class ClientConnection {
     /** Null until the client has asked to log in. */
     protected final LoginClaim claim() {
         return login == null ? null : login.claim;
+    }
+
+    /** The first on its login, once there is one. */
+    public final LoginVerdict verdict() {
+        return login.verdict();
     }
 
     protected static String refusal(LoginVerdict verdict) {
@@ -311,6 +316,10 @@ public abstract class ClientConnection {
         paceReading(nowNanos);
         if (nowNanos - hadRoomAtNanos > MAX_BACKED_UP_NANOS && link.isOpen()) {
             dropAsTooSlow();
+        } else if (login != null && login.hasAwaitedOutputInVain(nowNanos)) {
+            drop(
+                    Notice.Code.TRY_AGAIN,
+                    "this front end cannot check the password: it is behind the venue, or the venue has stopped");
         } else if (isLateToLogIn(nowNanos)) {
             drop(
                     Notice.Code.TIMED_OUT,

@@ -40,7 +40,8 @@ public abstract class FrontEnd implements Duty {
     final Connections connections;
     final Logins logins;
     final Replays replays;
-    final Queue<Login> doubtedLogins = new ArrayDeque<>();
+    /** Those that came after the newest moment whose output is known to be here, oldest first. */
+    final Queue<Login> earlyLogins = new ArrayDeque<>();
 
     private final ReplicaPair replicas;
     private final SupplyWatch watch;
@@ -118,14 +119,14 @@ public abstract class FrontEnd implements Duty {
         turns = (int) Math.max(1, Math.min((nowNanos - cycleNanos) / TURN_NANOS, mostTurns));
         cycleNanos = nowNanos;
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
-        Supply found = watch.judge(nowNanos, !doubtedLogins.isEmpty());
+        Supply found = watch.judge(nowNanos, !earlyLogins.isEmpty());
         if (supply != null || found == Supply.PROMPT) {
             inDoubt = found.mayBeOwn || watch.hasDoubts(nowNanos);
             others.poll(nowNanos, inDoubt);
             onSupply(found, found.mayBeOwn && others.oneMayBeBetter());
         }
-        while (!doubtedLogins.isEmpty() && doubtedLogins.element().settleDoubt()) {
-            doubtedLogins.remove();
+        while (!earlyLogins.isEmpty() && !earlyLogins.element().awaitsOutput()) {
+            earlyLogins.remove().poll();
         }
         int work = poll(nowNanos)
                 + connections.poll(nowNanos, turns)

@@ -6,8 +6,6 @@ import meridian.delivery.Guesses;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
-import meridian.platform.NodeRole;
-import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 
 /** One connection's claim to a session, and what the replicas make of it. It is not sequenced, so it never disturbs trading. */
@@ -15,12 +13,10 @@ final class Login {
     private static final Pattern SESSION_ID = Pattern.compile("[0-9]{1,6}");
 
     private enum State {
-        /** It waits out a wrong password. */
+        /** It waits out a wrong password, or for all that was sequenced before it, which may have changed the password. */
         HELD,
         QUEUED,
         ASKED,
-        /** It was refused by a state that may be older than the login. */
-        DOUBTED,
         DECIDED
     }
 
@@ -35,9 +31,6 @@ final class Login {
 
     /** Whether it has one of its session's places for checks. */
     private boolean checking;
-
-    /** The last refusal that was not final, or null. A further check is of the same guess, and so has no penalty. */
-    private LoginVerdict doubted;
 
     /** The first verdict. Null until then. */
     private LoginVerdict verdict;
@@ -59,29 +52,20 @@ final class Login {
         return state == State.DECIDED && verdict.admits();
     }
 
+    boolean awaitsOutput() {
+        return connection.link.isOpen() && !frontEnd.isUpToDateAsOf(sinceNanos);
+    }
+
+    /** Another front end may do better. And a client that is kept waiting for longer may have given up, unheard. */
+    boolean hasAwaitedOutputInVain(long nowNanos) {
+        return state == State.HELD && awaitsOutput() && nowNanos - sinceNanos > FrontEnd.MAX_LAG_NANOS;
+    }
+
     void poll() {
-        if (state == State.HELD && !mustWait()) {
+        if (state == State.HELD && !awaitsOutput() && !mustWait()) {
             state = State.QUEUED;
             frontEnd.logins.add(connection.source, this);
         }
-    }
-
-    /** Returns false while the output has yet to come up to the time of the login. */
-    boolean settleDoubt() {
-        if (state != State.DOUBTED || !connection.link.isOpen()) {
-            return true;
-        }
-        if (!frontEnd.isUpToDateAsOf(sinceNanos)) {
-            return false;
-        }
-        // The output tells of every change to a session but its opening. Risk replicas have none.
-        if (doubted.kind() == SessionKind.NULL_VAL || frontEnd.port.role == NodeRole.QUERIES) {
-            state = State.HELD;
-            poll();
-        } else {
-            accept(doubted);
-        }
-        return true;
     }
 
     /** Returns whether it put a question. */
@@ -106,15 +90,14 @@ final class Login {
 
     /** An answer that is on its way may be from before the change, so it no longer counts. */
     void checkAgain() {
-        if (state == State.ASKED || state == State.DOUBTED || state == State.DECIDED) {
+        if (state == State.ASKED || state == State.DECIDED) {
             ask();
         }
     }
 
     private boolean mustWait() {
-        return doubted == null
-                && frontEnd.port.guesses.mustWait(
-                        attempt, sinceNanos, frontEnd.clock().nanoTime());
+        return frontEnd.port.guesses.mustWait(
+                attempt, sinceNanos, frontEnd.clock().nanoTime());
     }
 
     private void ask() {
@@ -123,7 +106,7 @@ final class Login {
         frontEnd.replicas().ask(Question.LOGIN, claim.encode(), check);
     }
 
-    private void decide(LoginVerdict answer, boolean isNewerThanLogin) {
+    private void decide(LoginVerdict answer) {
         endFirstCheck();
         if (verdict != null) {
             if (answer.admits()) {
@@ -133,14 +116,9 @@ final class Login {
             } else {
                 connection.onAccessLost();
             }
-        } else if (doubted == null
-                && !frontEnd.port.guesses.takeVerdict(
-                        attempt, answer, sinceNanos, frontEnd.clock().nanoTime())) {
+        } else if (!frontEnd.port.guesses.takeVerdict(
+                attempt, answer, sinceNanos, frontEnd.clock().nanoTime())) {
             state = State.HELD;
-        } else if (!answer.admits() && !isNewerThanLogin) {
-            state = State.DOUBTED;
-            doubted = answer;
-            frontEnd.doubtedLogins.add(this);
         } else {
             accept(answer);
         }
@@ -157,7 +135,6 @@ final class Login {
     }
 
     private final class Check implements Asker {
-        private final boolean isNewerThanLogin = frontEnd.isUpToDateAsOf(sinceNanos);
 
         @Override
         public boolean isWanted() {
@@ -167,7 +144,7 @@ final class Login {
         @Override
         public void onAnswer(DirectBuffer answer, int offset, int length) {
             if (isWanted()) {
-                decide(LoginVerdict.decode(answer, offset), isNewerThanLogin);
+                decide(LoginVerdict.decode(answer, offset));
             }
         }
     }

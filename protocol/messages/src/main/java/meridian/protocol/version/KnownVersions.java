@@ -151,7 +151,12 @@ public final class KnownVersions {
             .withState("auction")
             .withFields(ListInstrumentEncoder.TEMPLATE_ID, ListInstrumentEncoder.auctionMillisEncodingOffset());
 
-    public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR);
+    private static final ClusterVersion FIVE = new ClusterVersion(5, 2)
+            // Logons that come too late.
+            .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.firstUnseenEncodingOffset())
+            .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.barEncodingOffset());
+
+    public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE);
 
     private KnownVersions() {}
 }

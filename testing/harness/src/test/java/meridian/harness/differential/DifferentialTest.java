@@ -17,6 +17,7 @@ import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.RejectReason;
 import meridian.reference.generate.Feature;
+import meridian.reference.generate.SequenceGenerator;
 import meridian.reference.model.Case;
 import org.junit.jupiter.api.Test;
 
@@ -35,12 +36,15 @@ class DifferentialTest {
             Case.LIQUIDATION_LEAVES_ORDERS,
             Case.LIMITS_BEYOND_BUDGET);
 
+    private static final Set<Case> OF_VERSION_FIVE =
+            EnumSet.range(Case.LOGON_WITHOUT_ACCESS, Case.values()[Case.values().length - 1]);
+
     private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
     private final LongAdder records = new LongAdder();
 
     @Test
     void theCoreAndTheModelGiveTheSameBytesForTenMillionHostileRecords() {
-        duel(Set.of());
+        duel(0, Set.of());
 
         assertThat(everyOutcome().filter(value -> !needsVersionFour(value) && !reached.containsKey(value)))
                 .as("what the generator never reached")
@@ -52,24 +56,35 @@ class DifferentialTest {
         Set<Feature> features = EnumSet.allOf(Feature.class);
         boolean some = features.removeIf(feature -> !feature.name().matches(FEATURES.replace(',', '|')));
 
-        duel(features);
+        duel(0, features);
 
         System.out.printf("%,d records%n", records.sum());
         everyOutcome()
                 .filter(DifferentialTest::needsVersionFour)
                 .forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
         if (!some) {
-            assertThat(everyOutcome().filter(value -> !reached.containsKey(value) && !RARE.contains(value)))
+            assertThat(everyOutcome()
+                            .filter(value -> !reached.containsKey(value)
+                                    && !RARE.contains(value)
+                                    && !OF_VERSION_FIVE.contains(value)))
                     .as("what the generator never reached")
                     .isEmpty();
         }
     }
 
+    @Test
+    void theyAlsoDoUnderVersionFive() {
+        duel(SequenceGenerator.VERSION_FIVE, EnumSet.allOf(Feature.class));
+
+        OF_VERSION_FIVE.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
+        assertThat(reached.keySet()).containsAll(OF_VERSION_FIVE);
+    }
+
     /** Of all the seeds that fail, it reports the one that does so soonest. */
-    private void duel(Set<Feature> features) {
+    private void duel(long seedOffset, Set<Feature> features) {
         SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
-            Duel duel = new Duel(seed, features);
+            Duel duel = new Duel(seedOffset + seed, features);
             try {
                 duel.run(RECORDS_PER_SEED);
             } catch (AssertionError e) {

@@ -2,6 +2,7 @@ package meridian.harness.feeds;
 
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
+import java.util.List;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.ReplicaPair;
 import meridian.frontend.clearing.Clearing;
@@ -28,6 +29,9 @@ final class ScriptedFrontEnd implements Clock {
     boolean frozen;
     /** Until it is started again, what it offers to the sequence is never committed. */
     boolean losesInput;
+
+    /** Unless this is null, what it offers waits here, as it does in a front end that is cut off from the sequencers. */
+    List<Runnable> heldInput;
 
     long uncommittedBytes;
     long wallClockErrorNanos;
@@ -67,8 +71,16 @@ final class ScriptedFrontEnd implements Clock {
         };
     }
 
+    void releaseInput() {
+        List<Runnable> held = heldInput;
+        heldInput = null;
+        held.forEach(Runnable::run);
+    }
+
     private void offer(DirectBuffer message) {
-        if (!losesInput) {
+        if (heldInput != null) {
+            heldInput.add(() -> offer(message));
+        } else if (!losesInput) {
             venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity());
         }
     }

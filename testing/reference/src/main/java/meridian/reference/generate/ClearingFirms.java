@@ -62,7 +62,7 @@ final class ClearingFirms {
     /** Some of its records are those of the connection before. */
     void connect(int sessionId) {
         long earlier = world.clearingLogons.getOrDefault(sessionId, 0L);
-        service(tape.start(new ClearingLogonEncoder())
+        service(checked(tape.start(new ClearingLogonEncoder()), sessionId, earlier)
                 .sessionId(sessionId)
                 .token(tape.sequence)
                 .msgSeqNum(dice.spoil(dice.between(0, 9)))
@@ -86,6 +86,15 @@ final class ClearingFirms {
                         .expected(dice.spoil((dice.oneIn(2) ? earlier : logon) + dice.between(-1, 2))));
             }
         }
+    }
+
+    /** Its front end may have seen neither the last Logon nor the present password. */
+    private ClearingLogonEncoder checked(ClearingLogonEncoder logon, int sessionId, long lastLogon) {
+        if (world.newestVersion() >= 5 && !dice.oneIn(8)) {
+            logon.firstUnseen(dice.spoil(lastLogon + dice.oneOf(0, 1, 1, 1, 2, 9)))
+                    .passwordMark(world.passwordMarks.get(sessionId) + (dice.oneIn(10) ? 1 : 0));
+        }
+        return logon;
     }
 
     private String compId() {

@@ -85,9 +85,8 @@ final class Tape {
     }
 
     void send(RecordKind kind, int writerId, MessageEncoderFlyweight message) {
-        int known = world.features.isEmpty()
-                ? KnownVersions.ALL.blockLength(ClusterVersions.FIRST, message.sbeTemplateId())
-                : ClusterVersions.WHOLE;
+        int known = KnownVersions.ALL.blockLength(
+                Math.max(ClusterVersions.FIRST, world.newestVersion()), message.sbeTemplateId());
         int length = reframe(HEADER + Math.min(known, message.encodedLength()) - unusedBytes);
         length = dice.spoils() ? spoil(length) : length;
         int template = buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset());

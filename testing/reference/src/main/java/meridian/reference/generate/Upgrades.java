@@ -6,7 +6,7 @@ import meridian.protocol.sbe.PrepareRollbackEncoder;
 import meridian.protocol.sbe.ProceedEncoder;
 import meridian.protocol.sbe.SetVersionEncoder;
 
-/** Activating cluster version 4, rolling it back with orders open, and making it final. */
+/** Activating the newest cluster version, rolling it back with orders open, and making it final. */
 final class Upgrades {
     private final Dice dice;
     private final World world;
@@ -20,11 +20,13 @@ final class Upgrades {
         this.nodes = nodes;
     }
 
-    /** Mostly the venue is left on version 4. */
+    /** Mostly the venue is left on the newest. */
     void act(Runnable traffic) {
-        if (world.version < 4) {
+        if (world.version < world.newestVersion()) {
             nodes.allAlive();
-            setVersion(4);
+            setVersion(world.newestVersion());
+        } else if (world.version > 4 && dice.oneIn(8)) {
+            setVersion(world.version - 1);
         } else if (dice.oneIn(8)) {
             rollBack(traffic);
         }

@@ -78,6 +78,7 @@ final class World implements OutputHandler {
     /** The account that the current record names, if that is a node's. Others get Liquidated for shortfalls alone. */
     int proposedAccountId;
 
+    private final int newestVersion;
     private final UnsafeBuffer message = new UnsafeBuffer(0, 0);
 
     /** It starts with roomy terms, on which scenarios can rely. */
@@ -173,7 +174,8 @@ final class World implements OutputHandler {
     /** An order that was accepted once, and may have ended since. */
     record Quote(long ref, Market market, long price, long quantity) {}
 
-    World(boolean pennies, Set<Feature> features, int foundedOn) {
+    World(boolean pennies, Set<Feature> features, int newestVersion, int foundedOn) {
+        this.newestVersion = newestVersion;
         this.foundedOn = features.isEmpty() ? 0 : foundedOn;
         this.features = features;
         this.pennies = pennies;
@@ -209,7 +211,7 @@ final class World implements OutputHandler {
 
     /** What its sound nodes announce. */
     int newestVersion() {
-        return features.isEmpty() ? 0 : 4;
+        return features.isEmpty() ? 0 : newestVersion;
     }
 
     boolean uses(Feature feature) {

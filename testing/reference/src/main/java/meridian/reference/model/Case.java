@@ -222,5 +222,9 @@ public enum Case {
     REBATE_CUT_TO_TAKERS_FEE,
     FUNDS_MOVED,
     MOVE_FROM_FROZEN_ACCOUNT,
-    UNPRICED_MOVE
+    UNPRICED_MOVE,
+
+    // Cluster version 5
+    LOGON_WITHOUT_ACCESS,
+    LOGON_SUPERSEDED
 }

@@ -7,6 +7,7 @@ import java.util.function.IntUnaryOperator;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.LogonBar;
 import meridian.protocol.sbe.OpenClearingSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
@@ -58,9 +59,12 @@ final class Clearing {
             return;
         }
         Session session = session(logon.sessionId());
+        if (refuseIfBarred(session, logon)) {
+            return;
+        }
         String compId = compId(logon::senderCompId);
         if (compId == null || !(session.senderCompId.isEmpty() || session.senderCompId.equals(compId))) {
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No);
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, LogonBar.None);
             return;
         }
         if (logon.fixesCompId() == Flag.Yes) {
@@ -115,12 +119,15 @@ final class Clearing {
                 session.limitResuming();
             }
         }
+        if (refuseIfBarred(session, logon)) {
+            return;
+        }
         String compId = compId(logon::senderCompId);
         boolean resumes = (session.senderCompId.isEmpty() || session.senderCompId.equals(compId))
                 && logon.msgSeqNum() > session.received;
         if (compId == null || !(resumes || logon.resets() == Flag.Yes)) {
             venue.count(Case.FIX_LOGON_REFUSED);
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No);
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, LogonBar.None);
             return;
         }
         session.senderCompId = compId;
@@ -133,11 +140,27 @@ final class Clearing {
         accept(session, logon);
     }
 
+    private boolean refuseIfBarred(Session session, ClearingLogonDecoder logon) {
+        boolean wasChecked = logon.firstUnseen() != 0;
+        LogonBar bar;
+        if (wasChecked && (session.disabled || logon.passwordMark() != session.passwordMark)) {
+            venue.count(Case.LOGON_WITHOUT_ACCESS);
+            bar = LogonBar.AccessEnded;
+        } else if (wasChecked && session.logon >= logon.firstUnseen()) {
+            venue.count(Case.LOGON_SUPERSEDED);
+            bar = LogonBar.Superseded;
+        } else {
+            return false;
+        }
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.No, bar);
+        return true;
+    }
+
     private void accept(Session session, ClearingLogonDecoder logon) {
         if (session.resumeLimit != 0) {
             outputs.clearingNumberReserved(session, 0);
         }
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes);
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, LogonBar.None);
         session.logon = session.clearingMessages;
     }
 

@@ -29,7 +29,7 @@ import meridian.protocol.sbe.SetWitnessDecoder;
 final class Governance {
     static final int FIRST_VERSION = 3;
 
-    private static final int NEWEST_VERSION = 4;
+    private static final int NEWEST_VERSION = 5;
     private static final int NEWEST_RULES = 2;
     private static final int MAX_WITNESSES = 5;
     private static final long LIVE_NANOS = 5 * Numbers.SECOND;
@@ -146,7 +146,7 @@ final class Governance {
         if (wanted > venue.version) {
             checkWitnessesAndLiveNodes(last -> last.newestVersion >= wanted, RejectReason.NodeLacksVersion);
         } else if (wanted < venue.version) {
-            rollback.finish();
+            rollback.finish(wanted);
         }
         moveTo(wanted);
         venue.rollingBack = false;

@@ -18,7 +18,7 @@ import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.sbe.MessageFlyweight;
 
-/** Which parts of a message a block may lack (section 3), and which parts cluster version 3 lacks (section 10). */
+/** Which parts of a message a block may lack (section 3), and which parts earlier cluster versions lack (section 10). */
 final class Layouts {
     private static final int[] NONE = {};
     private static final ById<int[]> APPENDED_AT = new ById<>();
@@ -31,7 +31,10 @@ final class Layouts {
                 ListInstrumentDecoder.observedAtEncodingOffset(),
                 ListInstrumentDecoder.feedsEncodingOffset(),
                 ListInstrumentDecoder.auctionMillisEncodingOffset());
-        appended(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.resetsEncodingOffset());
+        appended(
+                ClearingLogonDecoder.TEMPLATE_ID,
+                ClearingLogonDecoder.resetsEncodingOffset(),
+                ClearingLogonDecoder.firstUnseenEncodingOffset());
         appended(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.witnessesEncodingOffset());
         appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
         appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
@@ -61,9 +64,22 @@ final class Layouts {
     }
 
     static int blockLength(int version, MessageFlyweight message) {
-        if (version > Governance.FIRST_VERSION) {
-            return message.sbeBlockLength();
-        }
+        return switch (version) {
+            case 3 -> inVersionThree(message);
+            case 4 -> inVersionFour(message);
+            default -> message.sbeBlockLength();
+        };
+    }
+
+    private static int inVersionFour(MessageFlyweight message) {
+        return switch (message.sbeTemplateId()) {
+            case ClearingLogonDecoder.TEMPLATE_ID -> ClearingLogonDecoder.firstUnseenEncodingOffset();
+            case ClearingLogonAnsweredDecoder.TEMPLATE_ID -> ClearingLogonAnsweredDecoder.barEncodingOffset();
+            default -> message.sbeBlockLength();
+        };
+    }
+
+    private static int inVersionThree(MessageFlyweight message) {
         return switch (message.sbeTemplateId()) {
             case MassCancelDecoder.TEMPLATE_ID -> MassCancelDecoder.wholeAccountEncodingOffset();
             case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.auctionMillisEncodingOffset();

@@ -27,6 +27,7 @@ import meridian.protocol.sbe.LiquidatedEncoder;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.LoggedInEncoder;
 import meridian.protocol.sbe.LoggedOutEncoder;
+import meridian.protocol.sbe.LogonBar;
 import meridian.protocol.sbe.MassCancelledEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.OrderAcceptedEncoder;
@@ -483,7 +484,7 @@ final class Outputs {
                         .reportNumber(session.firm.reports));
     }
 
-    void clearingLogonAnswered(Session session, long token, Flag accepted) {
+    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
         tellEngine(
                 session,
                 new ClearingLogonAnsweredEncoder()
@@ -498,7 +499,8 @@ final class Outputs {
                         .reportsKept(session.reportsKept)
                         .accepted(accepted)
                         .senderCompId(session.senderCompId)
-                        .origin(session.origin));
+                        .origin(session.origin)
+                        .bar(bar));
     }
 
     void instrumentUpdate(Instrument instrument) {

@@ -4,7 +4,7 @@ import static meridian.reference.model.Rejection.require;
 
 import meridian.protocol.sbe.RejectReason;
 
-/** The way back from cluster version 4 (section 10). */
+/** The way back from a cluster version (section 10). */
 final class Rollback {
     private final Venue venue;
     private final FollowUp followUp;
@@ -19,12 +19,18 @@ final class Rollback {
     }
 
     void prepare() {
-        require(venue.version > venue.finalVersion, RejectReason.VersionOutOfReach);
+        require(venue.finalVersion == Governance.FIRST_VERSION, RejectReason.VersionOutOfReach);
         venue.rollingBack = true;
     }
 
     /** Throws unless only passing state is left, which it clears. */
-    void finish() {
+    void finish(int earlierVersion) {
+        if (earlierVersion == Governance.FIRST_VERSION) {
+            leaveVersionFour();
+        }
+    }
+
+    private void leaveVersionFour() {
         require(
                 venue.waitingOrders == 0 && venue.quotes == 0 && venue.expiring.isEmpty() && timers.areAllOff(),
                 RejectReason.VersionInUse);

@@ -1,0 +1,69 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.MID;
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Logons that are checked against an old state, or sequenced long after they were checked (AC4, CL3). */
+class LateLogonTest extends DropCopyScene {
+    @Test
+    void oneThatWasAbandonedDoesNotEndTheConnectionAfterIt() {
+        logOnBehindACut().link.close();
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        firm.expect("3 A");
+
+        venue.frontEnds.get(0).releaseInput();
+        venue.trade(10, 11, 1, MID, 1);
+
+        firm.expect("4 4 5", "5 8 3-1");
+    }
+
+    @Test
+    void oneThatIsStillAwaitedIsToldOfTheOther() {
+        Firm late = logOnBehindACut();
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");
+
+        venue.frontEnds.get(0).releaseInput();
+
+        late.expect("0 3 the session has logged on through another connection", "closed");
+    }
+
+    @Test
+    void oneThatIsSequencedAfterAChangeOfPasswordDoesNotNameTheSession() {
+        firmsName = "THIEF";
+        logOnBehindACut();
+        venue.changePassword(FIRM, "brand.new");
+        venue.frontEnds.get(0).releaseInput();
+
+        firmsName = "OWNER";
+        new Firm(FIRM, "brand.new", logon -> {}).expect("4 A");
+    }
+
+    /** Recovery, market data and queries share this check, and sequence nothing. */
+    @Test
+    void noneIsAdmittedOnTheWordOfReplicasThatMayHaveMissedAChange() {
+        venue.replicas.forEach(replica -> replica.lagNanos = 5_000_000_000L);
+        venue.run(20);
+        firmsTarget = Fix.RECOVERY;
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+
+        venue.runUntil("an answer", () -> !firm.heard.isEmpty());
+
+        assertThat(firm.heard.get(0)).startsWith("0 3 this front end cannot check the password");
+    }
+
+    /** The next firm goes to the other front end. */
+    private Firm logOnBehindACut() {
+        ScriptedFrontEnd cutOff = venue.frontEnds.get(0);
+        cutOff.heldInput = new ArrayList<>();
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        venue.runUntil("the Logon to be offered", () -> !cutOff.heldInput.isEmpty());
+        firmsFrontEnd = 1;
+        return firm;
+    }
+}
