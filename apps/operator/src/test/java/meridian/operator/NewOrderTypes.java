@@ -43,6 +43,8 @@ final class NewOrderTypes implements AutoCloseable {
         Venue.outcome(alice.place(bid));
         try (TraderClient bob = venue.as(BOB).trader(response -> {})) {
             Venue.outcome(bob.place(Order.market(ETHER, Side.Buy, QUANTITY)));
+            // This takes the last trade back below the trigger, for the next time.
+            Venue.outcome(bob.place(Order.market(ETHER, Side.Sell, QUANTITY)));
         }
         assertThat(inbox.await(2, Response.OrderFilled.class))
                 .extracting(Response.OrderFilled::price)
