@@ -70,6 +70,7 @@ final class FixReports {
                 .timeline(venue.timelineInReports())
                 .accountId(session.account.id)
                 .execType(type);
+        new MessageHeaderEncoder().wrap(buffer, 0).version(venue.version);
         furtherFields.accept(report);
         if (order != null) {
             describe(order, report);
