@@ -112,6 +112,21 @@ class VenueCommandsTest {
         }
     }
 
+    /** To write back what it had read would undo another operator's change. */
+    @Test
+    void setLimitsSendsOnlyWhatItChanges() {
+        succeed("list-instrument LIMITS-PERP --price 100 --tick 0.01 --lot 1 --max-quantity 500 --max-price 1000");
+
+        String result = succeed("set-limits LIMITS-PERP --max-price 2000");
+
+        assertThat(result).contains("--max-price 2000.00 --max-quantity 500");
+        String sequence = result.replaceAll("(?s).*sequence (\\d+).*", "$1");
+        assertThat(succeed("replay --from " + sequence + " --to " + sequence))
+                .contains("SetLimits", "maxPrice=200000")
+                .doesNotContainPattern("max(Quantity|OpenInterest)=[1-9]");
+        succeed("delist LIMITS-PERP");
+    }
+
     @Test
     void aReferenceCanBeLookedUpAndIsKnownWhenItIsRetyped() {
         openTrader(30);

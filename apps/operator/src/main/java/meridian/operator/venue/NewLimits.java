@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 
 /** The terms of a listing that can be changed while it trades, in decimals. */
 public final class NewLimits {
-    /** In the instrument's units. */
+    /** In the instrument's units. One that is to stay is 0, since somebody else may be changing it. */
     public record Values(long maxPrice, long maxQuantity, long maxOpenInterest) {}
 
     @Option(names = "--max-price", description = "It can only rise. Default: as it is.")
@@ -43,7 +43,10 @@ public final class NewLimits {
         if (perpetual) {
             ListingLimits.checkMaxOpenInterest(openInterest, quantity, price, units);
         }
-        return new Values(price, quantity, openInterest);
+        return new Values(
+                maxPrice == null ? 0 : price,
+                maxQuantity == null && quantity == book.maxQuantity() ? 0 : quantity,
+                maxOpenInterest == null ? 0 : openInterest);
     }
 
     static long valueOr(long otherwise, String term, String text, int decimals) {

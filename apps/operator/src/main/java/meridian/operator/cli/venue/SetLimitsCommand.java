@@ -1,6 +1,7 @@
 package meridian.operator.cli.venue;
 
 import java.util.Map;
+import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
@@ -38,18 +39,30 @@ public final class SetLimitsCommand extends OperatorCommand {
         Instrument book = catalogue.instrument(symbol);
         NewLimits.Values limits = options.of(
                 book, catalogue.reference().asset(book.quoteAssetId()).orElseThrow());
-        String result = "%s now has --max-price %s --max-quantity %s"
-                .formatted(
-                        book.symbol(),
-                        Catalogue.price(book, limits.maxPrice()),
-                        Catalogue.quantity(book, limits.maxQuantity()));
-        if (book.kind() == InstrumentKind.Perpetual) {
-            result += " --max-open-interest " + Catalogue.quantity(book, limits.maxOpenInterest());
-        }
-        return request(
-                result,
+        long sequence = sequenceOf(
                 operator -> operator.setLimits(
                         book.id(), limits.maxPrice(), limits.maxQuantity(), limits.maxOpenInterest()),
                 EXPLANATIONS);
+        out().printf("%s (sequence %d).%n", describe(book, sequence), sequence);
+        return 0;
+    }
+
+    private String describe(Instrument changed, long sequence) {
+        Instrument book;
+        try {
+            book = venue().query(client -> client.atLeast(sequence).reference())
+                    .instrument(changed.id())
+                    .orElseThrow();
+        } catch (QueryException unanswered) {
+            return changed.symbol() + " now has the limits that you gave";
+        }
+        return "%s now has --max-price %s --max-quantity %s%s"
+                .formatted(
+                        book.symbol(),
+                        Catalogue.price(book, book.maxPrice()),
+                        Catalogue.quantity(book, book.maxQuantity()),
+                        book.kind() == InstrumentKind.Perpetual
+                                ? " --max-open-interest " + Catalogue.quantity(book, book.maxOpenInterest())
+                                : "");
     }
 }
