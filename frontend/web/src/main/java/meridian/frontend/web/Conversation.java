@@ -3,8 +3,11 @@ package meridian.frontend.web;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.internal.http.WebSocketInternal;
 import io.vertx.core.json.JsonArray;
@@ -12,11 +15,16 @@ import io.vertx.core.json.JsonObject;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** One WebSocket, on its server's thread. */
 abstract class Conversation {
     private static final short TRY_AGAIN_LATER = 1013;
     private static final int MOST_REASON_CHARS = 120;
+    private static final long CLOSING_SECONDS = 10;
+
+    /** So many may have been on their way. They are read, since a socket that is closed with unread bytes may lose the reason. */
+    private static final int MOST_FRAMES_WHILE_CLOSING = 10_000;
 
     final Caller caller;
 
@@ -32,6 +40,7 @@ abstract class Conversation {
         channel.channel()
                 .config()
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(mostUnsentBytes / 2, mostUnsentBytes));
+        channel.pipeline().addBefore(channel.name(), null, new FrameGuard());
     }
 
     abstract void answer(String text);
@@ -44,16 +53,29 @@ abstract class Conversation {
     }
 
     final void onText(String text) {
-        if (isClosing) {
-            return;
+        if (admits()) {
+            answer(text);
+        }
+    }
+
+    /** Charges for one request, and closes the connection if it may not make one. */
+    private boolean admits() {
+        if (!canBeWritten()) {
+            return false;
         }
         try {
             payer().admit();
         } catch (Refusal flood) {
             close(flood.getMessage());
-            return;
         }
-        answer(text);
+        return !isClosing;
+    }
+
+    private boolean canBeWritten() {
+        if (!channel.channel().isWritable()) {
+            close("you read too slowly");
+        }
+        return !isClosing;
     }
 
     final void send(String message) {
@@ -75,21 +97,20 @@ abstract class Conversation {
     /** It writes to Netty's channel, since Vert.x would encode each copy afresh and make a system call for each message. */
     @SuppressWarnings("FutureReturnValueIgnored")
     final void flush() {
-        if (!isClosing && !socket.isClosed() && !held.isEmpty()) {
-            if (channel.channel().isWritable()) {
-                held.forEach(message -> channel.write(new TextWebSocketFrame(message.duplicate())));
-                channel.flush();
-            } else {
-                close("you read too slowly");
-            }
+        if (!socket.isClosed() && !held.isEmpty() && canBeWritten()) {
+            held.forEach(message -> channel.write(new TextWebSocketFrame(message.duplicate())));
+            channel.flush();
         }
         held.clear();
     }
 
+    /** Vert.x would wait until the reason has been written, which a client that does not read prevents. */
+    @SuppressWarnings("FutureReturnValueIgnored")
     final void close(String reason) {
         if (!isClosing) {
             isClosing = true;
             socket.close(TRY_AGAIN_LATER, reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS)));
+            channel.executor().schedule(() -> channel.close(), CLOSING_SECONDS, TimeUnit.SECONDS);
         }
     }
 
@@ -98,5 +119,29 @@ abstract class Conversation {
             throw Refusal.badParameter("args must be a list of topics");
         }
         return names.stream().map(String::valueOf).distinct().toList();
+    }
+
+    /** Sees each frame before Vert.x, which answers pings and gathers fragments by itself. */
+    private final class FrameGuard extends ChannelInboundHandlerAdapter {
+        private int droppedFrames;
+
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored")
+        public void channelRead(ChannelHandlerContext guard, Object message) {
+            if (!(message instanceof WebSocketFrame frame) || passes(frame)) {
+                guard.fireChannelRead(message);
+                return;
+            }
+            frame.release();
+            if (++droppedFrames > MOST_FRAMES_WHILE_CLOSING) {
+                guard.close();
+            }
+        }
+
+        /** A whole text is charged for in {@link #onText}. */
+        private boolean passes(WebSocketFrame frame) {
+            boolean isWholeText = frame instanceof TextWebSocketFrame && frame.isFinalFragment();
+            return frame instanceof CloseWebSocketFrame || (isWholeText ? !isClosing : admits());
+        }
     }
 }
