@@ -140,8 +140,9 @@ class LedgerTest {
                             new AccountHistory(sql, core.session(id.sessionId()).accountId());
                     OrderState order = history.order(id).orElseThrow();
                     assertThat(order.terms().tag()).isEqualTo(given.lastReplaces.get(id));
-                    assertThat(history.newestWithTag(order.terms().tag())).isPresent();
                     var books = new AccountHistory.Books(Set.of(order.terms().instrumentId()));
+                    assertThat(history.newestWithTag(order.terms().tag(), books))
+                            .isPresent();
                     for (AccountHistory.Fill fill : history.fills(books, id, new Page(0, Long.MAX_VALUE, 0, HALF))) {
                         String execId = fill.executionId() + "-" + fill.side();
                         assertThat(fill.tag())

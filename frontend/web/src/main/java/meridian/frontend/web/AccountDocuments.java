@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import meridian.client.Decimals;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.OwnOrder;
@@ -23,7 +24,7 @@ import meridian.protocol.sbe.TriggerSource;
 
 /** An account's orders, fills, positions and balances in the API's JSON. What is not known is left out. */
 final class AccountDocuments {
-    private static final int MARGIN_ASSET = 1;
+    static final int MARGIN_ASSET = 1;
 
     /** An average has so many more decimals than a price. */
     private static final int AVERAGE_DECIMALS = 8;
@@ -63,6 +64,16 @@ final class AccountDocuments {
             order.onCancelled(0, null);
         }
         return order;
+    }
+
+    /**
+     * For an order whose time may not be known. ccxt would drop that from any list since a time, but it falls back on {@code createdAt}.
+     *
+     * @param latestNanos a time by which it had been accepted
+     */
+    static JsonObject order(OrderState order, Market market, Ids ids, LongSupplier latestNanos) {
+        JsonObject document = order(order, market, ids);
+        return order.acceptedNanos() != 0 ? document : document.put("createdAt", time(latestNanos.getAsLong()));
     }
 
     static JsonObject order(OrderState order, Market market, Ids ids) {
@@ -121,7 +132,7 @@ final class AccountDocuments {
                 .put("isMaker", fill.liquidity() == Liquidity.Maker)
                 .put("execPrice", market.price(fill.price()))
                 .put("execQty", market.quantity(fill.quantity()))
-                .put("execValue", market.value(fill.price(), fill.quantity()))
+                .put("execValue", market.value(market.valueOf(fill)))
                 .put("leavesQty", market.quantity(fill.openQuantity()))
                 .put("execFee", market.money(fill.fee()))
                 .put("feeCurrency", market.quote().symbol())
@@ -132,10 +143,19 @@ final class AccountDocuments {
 
     /** Its size is 0 if the account has none. */
     static JsonObject position(AccountStatement account, Market market, LiveBooks books) {
-        AccountStatement.Position position = account.positions().stream()
+        return account.positions().stream()
                 .filter(held -> held.instrumentId() == market.id())
                 .findFirst()
-                .orElse(new AccountStatement.Position(market.id(), 0, 0, 0, 0, 0));
+                .map(held -> position(held, account, market, books))
+                .orElseGet(() -> flatPosition(account, market, books));
+    }
+
+    static JsonObject flatPosition(AccountStatement account, Market market, LiveBooks books) {
+        return position(new AccountStatement.Position(market.id(), 0, 0, 0, 0, 0), account, market, books);
+    }
+
+    private static JsonObject position(
+            AccountStatement.Position position, AccountStatement account, Market market, LiveBooks books) {
         LiveBook book = books.find(market.id());
         long markPrice =
                 book == null ? market.listing().markPrice() : book.view(1).markPrice();

@@ -1,76 +1,94 @@
 package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import meridian.client.OrderName;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import meridian.client.query.AccountStatement;
-import meridian.client.query.OwnOrder;
 import meridian.client.query.QueryClient;
 import meridian.client.query.SessionTerms;
-import meridian.history.read.AccountHistory;
-import meridian.history.read.OrderState;
-import meridian.protocol.Quotes;
 
-/** The result of each signed GET. Each runs on its key's own thread, and asks the venue under that key's session before it shows anything. */
-record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history, AcceptanceTimes accepted) {
-    private static final int MOST_OPEN_ORDERS = 1_000;
-
+/**
+ * The result of each signed GET. Each asks the venue under its key's session before it shows anything. It waits for the history apart from
+ * that, so that a database that hangs holds up no balance.
+ */
+record AccountEndpoints(
+        Markets markets,
+        LiveBooks books,
+        KeyQueries queries,
+        HistoryAccess history,
+        AcceptanceTimes accepted,
+        Executor keyThreads) {
     /** What ccxt knows as one account for spot and perpetuals. */
     private static final int UNIFIED_MARGIN = 6;
 
-    /** ccxt asks these by itself, and keeps a failure to load its markets for all later calls. */
-    private static final Set<String> HOUSEKEEPING =
-            Set.of("/v5/user/query-api", "/v5/account/info", "/v5/asset/coin/query-info");
+    private static final int CCXTS_LIMIT_OF_POSITIONS = 200;
 
     @FunctionalInterface
     interface Endpoint {
-        JsonObject answer(Key key, Query query, QueryClient venue);
+        CompletableFuture<JsonObject> answer(Key key, Query query);
     }
 
     Optional<Endpoint> at(String path) {
         Endpoint endpoint = switch (path) {
-            case "/v5/user/query-api" -> (key, query, venue) -> rights(key, venue);
-            case "/v5/account/info" -> (key, query, venue) -> kindOf(venue.account(0));
-            case "/v5/asset/coin/query-info" -> (key, query, venue) -> coins(venue);
-            case "/v5/account/wallet-balance" -> (key, query, venue) -> wallet(query, venue.account(0));
-            case "/v5/position/list" -> (key, query, venue) -> positions(query, venue.account(0));
+            // These three tell of no loss. ccxt asks them by itself, and keeps a failure to load its markets.
+            case "/v5/user/query-api" -> (key, query) -> queries.ask(key, venue -> rights(key, venue));
+            case "/v5/account/info" -> (key, query) -> queries.ask(key, venue -> kindOf(key.shownAccount(venue)));
+            case "/v5/asset/coin/query-info" -> (key, query) -> queries.ask(key, this::coins);
+            case "/v5/account/wallet-balance" ->
+                (key, query) -> read(key, false, (venue, ids) -> wallet(query, key.shownAccount(venue)));
+            case "/v5/position/list" ->
+                (key, query) -> read(key, false, (venue, ids) -> positions(query, key.shownAccount(venue)));
             case "/v5/order/realtime" -> this::orders;
-            case "/v5/order/history" -> (key, query, venue) -> past(key, venue).endedOrders(query);
-            case "/v5/execution/list" -> (key, query, venue) -> past(key, venue).fills(query);
-            case "/v5/account/transaction-log" ->
-                (key, query, venue) -> past(key, venue).ledger(query);
+            case "/v5/order/history" -> (key, query) -> past(key, false, past -> past.endedOrders(query));
+            case "/v5/execution/list" -> (key, query) -> past(key, true, past -> past.fills(query));
+            case "/v5/account/transaction-log" -> (key, query) -> past(key, false, past -> past.ledger(query));
             default -> null;
         };
-        return Optional.ofNullable(endpoint).map(found -> HOUSEKEEPING.contains(path) ? found : afterLossNotice(found));
+        return Optional.ofNullable(endpoint);
     }
 
-    private Endpoint afterLossNotice(Endpoint endpoint) {
-        return (key, query, venue) -> {
-            key.lossForRequests.throwIfDue(key.ids(venue, markets));
-            return endpoint.answer(key, query, venue);
-        };
+    private <T> CompletableFuture<T> read(Key key, boolean isOfFills, BiFunction<QueryClient, Ids, T> question) {
+        return queries.ask(key, venue -> {
+            Ids ids = queries.ids(key, venue);
+            key.loss().onRead(isOfFills);
+            return question.apply(venue, ids);
+        });
     }
 
-    static List<OwnOrder> openOrders(QueryClient venue, Set<Integer> bookIds, OrderFilter filter) {
-        return venue.openOrders(0, bookIds.size() == 1 ? bookIds.iterator().next() : 0).stream()
-                .filter(order -> bookIds.contains(order.instrumentId()) && filter.admits(order))
-                .toList();
+    private CompletableFuture<JsonObject> past(Key key, boolean isOfFills, Function<AccountPast, JsonObject> question) {
+        long receivedNanos = System.nanoTime();
+        return read(
+                        key,
+                        isOfFills,
+                        (venue, ids) -> new AccountPast(
+                                markets,
+                                history.visit(key.toldThrough(ids.timelines().present()), receivedNanos),
+                                ids,
+                                venue.account(0)))
+                .thenCompose(past -> key.askHistory(() -> question.apply(past), keyThreads)
+                        .thenCompose(answer -> release(key, past, answer)));
     }
 
-    private AccountPast past(Key key, QueryClient venue) {
-        return new AccountPast(
-                markets,
-                history,
-                key.ids(venue, markets),
-                venue.account(0),
-                key.newestTold().timeNanos());
+    /** The history can be ahead of the replica that has admitted the key, and so be past the key's revocation. Then the venue is asked again. */
+    private CompletableFuture<JsonObject> release(Key key, AccountPast past, JsonObject answer) {
+        long timeline = past.ids().timelines().present();
+        long sequence = past.history().readThrough();
+        markets.requireTimeline(timeline);
+        key.onTold(timeline, sequence);
+        return sequence <= past.account().sequence()
+                ? CompletableFuture.completedFuture(answer)
+                : queries.ask(key, venue -> venue.atLeast(sequence).account(0)).thenApply(admitted -> answer);
+    }
+
+    private CompletableFuture<JsonObject> orders(Key key, Query query) {
+        return read(key, false, (venue, ids) -> OrderList.ask(key, query, venue, markets.idsFor(query), ids))
+                .thenCompose(found -> found.map(list -> list.page(markets, history, accepted))
+                        .orElseGet(() -> past(key, false, past -> past.endedOrders(query))));
     }
 
     private static JsonObject rights(Key key, QueryClient venue) {
@@ -107,6 +125,7 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
     }
 
     private JsonObject wallet(Query query, AccountStatement account) {
+        query.allow("accountType", "UNIFIED");
         JsonObject wallet = AccountDocuments.wallet(account, markets);
         if (query.has("coin")) {
             List<String> wanted =
@@ -121,80 +140,13 @@ record AccountEndpoints(Markets markets, LiveBooks books, HistoryAccess history,
     }
 
     private JsonObject positions(Query query, AccountStatement account) {
-        Set<Integer> bookIds = markets.idsFor(query);
-        Stream<Integer> shown = query.has("symbol")
-                ? bookIds.stream()
-                : account.positions().stream()
-                        .filter(held -> held.size() != 0)
-                        .map(AccountStatement.Position::instrumentId);
-        return Documents.page(
-                shown.map(markets::withId)
-                        .filter(market -> bookIds.contains(market.id()) && !market.isSpot())
-                        .map(market -> AccountDocuments.position(account, market, books)),
-                "");
-    }
-
-    private JsonObject orders(Key key, Query query, QueryClient venue) {
-        Set<Integer> bookIds = markets.idsFor(query);
-        Ids ids = key.ids(venue, markets);
-        Optional<OrderName> name = OrderRequests.name(query, ids);
-        if (name.isPresent()) {
-            Optional<OwnOrder> known = venue.order(0, name.get());
-            return known.isEmpty()
-                    ? past(key, venue).endedOrders(query)
-                    : page(
-                            ids,
-                            venue,
-                            known.filter(order -> bookIds.contains(order.instrumentId())).stream()
-                                    .toList(),
-                            "");
-        }
-        int limit = query.limit(MOST_OPEN_ORDERS, MOST_OPEN_ORDERS);
-        long beforeRank = ids.cursorIn(query, 1).map(numbers -> numbers[0]).orElse(Long.MAX_VALUE);
-        List<OwnOrder> older = openOrders(venue, bookIds, OrderFilter.of(query)).stream()
-                .filter(order -> rank(order) < beforeRank)
-                .sorted(Comparator.comparingLong(AccountEndpoints::rank).reversed())
+        List<JsonObject> shown = markets.chosenBy(query).stream()
+                .filter(market -> !market.isSpot())
+                .filter(market -> (query.has("symbol") && !markets.hasRelisted(market))
+                        || account.positions().stream()
+                                .anyMatch(held -> held.instrumentId() == market.id() && held.size() != 0))
+                .map(market -> AccountDocuments.position(account, market, books))
                 .toList();
-        return older.size() <= limit
-                ? page(ids, venue, older, "")
-                : page(ids, venue, older.subList(0, limit), ids.cursor(LongStream.of(rank(older.get(limit - 1)))));
-    }
-
-    private static long rank(OwnOrder order) {
-        return Quotes.rank(order.orderId());
-    }
-
-    private JsonObject page(Ids ids, QueryClient venue, List<OwnOrder> orders, String cursor) {
-        long[] acceptedNanos = acceptanceTimes(venue, orders);
-        return Documents.page(
-                IntStream.range(0, orders.size()).mapToObj(index -> {
-                    Market market = markets.withId(orders.get(index).instrumentId());
-                    return AccountDocuments.order(
-                            AccountDocuments.state(orders.get(index), market, acceptedNanos[index]), market, ids);
-                }),
-                cursor);
-    }
-
-    /** Open orders are shown without the history too, and then lack these. */
-    private long[] acceptanceTimes(QueryClient venue, List<OwnOrder> orders) {
-        long[] nanos = orders.stream()
-                .mapToLong(order -> accepted.nanosOf(venue.connectedTimeline(), order.orderId()))
-                .toArray();
-        if (LongStream.of(nanos).allMatch(time -> time != 0)) {
-            return nanos;
-        }
-        int accountId = venue.account(0).accountId();
-        return history.readIfPrompt(sql -> {
-                    AccountHistory past = new AccountHistory(sql, accountId);
-                    long[] found = nanos.clone();
-                    for (int index = 0; index < found.length; index++) {
-                        OwnOrder order = orders.get(index);
-                        found[index] = found[index] != 0
-                                ? found[index]
-                                : past.acceptedNanos(new OrderState.Id(order.sessionId(), order.orderRef()));
-                    }
-                    return found;
-                })
-                .orElse(nanos);
+        return Documents.page(query.whole(shown, CCXTS_LIMIT_OF_POSITIONS).stream(), "");
     }
 }

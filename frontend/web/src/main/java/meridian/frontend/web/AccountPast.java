@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,13 +16,10 @@ import meridian.client.query.AccountStatement;
 import meridian.history.read.AccountHistory;
 import meridian.history.read.OrderState;
 import meridian.history.read.Page;
+import meridian.history.sql.Progress;
 
-/**
- * What the history has of the account that the venue has just shown to a key.
- *
- * @param toldNanos the time of the newest record that this server has told the key of, which every answer reflects
- */
-record AccountPast(Markets markets, HistoryAccess history, Ids ids, AccountStatement account, long toldNanos) {
+/** What the history has of the account that the venue has just shown to a key. */
+record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, AccountStatement account) {
     private static final int USUAL_ROWS = 50;
     private static final int MOST_ROWS = 200;
     private static final int PLACE_NUMBERS = 2;
@@ -42,36 +38,77 @@ record AccountPast(Markets markets, HistoryAccess history, Ids ids, AccountState
         var endings = new AccountHistory.Endings(
                 !status.equals("Cancelled"), !status.equals("Filled"), filter.plain(), filter.stops());
         Optional<OrderName> name = OrderRequests.name(query, ids);
+        Page page = page(query);
+        AccountHistory.Books books = books(query);
         if (name.isPresent()) {
-            Set<Integer> bookIds = markets.idsFor(query);
             return Documents.page(
-                    find(name.get()).stream()
+                    find(name.get(), books).stream()
                             .filter(order -> order.openQuantity() == 0
-                                    && bookIds.contains(order.terms().instrumentId()))
+                                    && books.instrumentIds()
+                                            .contains(order.terms().instrumentId()))
                             .filter(order -> order.isCancelled() ? endings.cancelled() : endings.filled())
+                            .filter(order -> order.changedNanos() >= page.fromNanos()
+                                    && order.changedNanos() <= page.throughNanos())
                             .map(this::document),
                     "");
         }
-        Page page = page(query);
-        AccountHistory.Books books = books(query);
-        List<OrderState> orders = read(toldNanos, past -> past.endedOrders(books, endings, page));
+        if (page.fromNanos() == 0 || !query.has("cursor")) {
+            List<OrderState> orders = read(past -> past.endedOrders(books, endings, page));
+            if (page.fromNanos() == 0 || orders.size() < page.limit()) {
+                return ended(orders.stream(), page.after(orders, OrderState::changedNanos), false);
+            }
+        }
+        return endedSince(query, books, endings, page);
+    }
+
+    /**
+     * ccxt drops the orders that were placed before its {@code startTime}. It stops paging if that takes a page's first row, on which it keeps
+     * the cursor. So where there is more than one page, such orders come after all the others.
+     */
+    private JsonObject endedSince(Query query, AccountHistory.Books books, AccountHistory.Endings endings, Page page) {
+        boolean isAmongOlder = ids.cursorIn(query, PLACE_NUMBERS)
+                .filter(numbers -> numbers.length > PLACE_NUMBERS)
+                .isPresent();
+        List<OrderState> newer = isAmongOlder
+                ? List.of()
+                : read(past -> past.endedOrders(books, endings.placedWithin(page.fromNanos(), Long.MAX_VALUE), page));
+        if (newer.size() == page.limit()) {
+            return ended(newer.stream(), page.after(newer, OrderState::changedNanos), false);
+        }
+        Page rest = isAmongOlder ? page : new Page(page.fromNanos(), endNanos(query), 0, page.limit() - newer.size());
+        List<OrderState> older =
+                read(past -> past.endedOrders(books, endings.placedWithin(0, page.fromNanos() - 1), rest));
+        return ended(Stream.concat(newer.stream(), older.stream()), rest.after(older, OrderState::changedNanos), true);
+    }
+
+    private JsonObject ended(Stream<OrderState> orders, Optional<Page> next, boolean isAmongOlder) {
         return Documents.page(
-                orders.stream().map(this::document),
-                cursor(page.after(orders, OrderState::changedNanos), LongStream.empty()));
+                orders.map(this::document), cursor(next, isAmongOlder ? LongStream.of(1) : LongStream.empty()));
     }
 
     JsonObject fills(Query query) {
+        // ccxt's fetchMyTrades sends this unasked, and must not miss a liquidation.
+        query.allow("execType", "Trade");
         Optional<OrderName> name = OrderRequests.name(query, ids);
-        Optional<OrderState> order = name.flatMap(this::find);
-        if (name.isPresent() && order.isEmpty()) {
-            return Documents.page(Stream.empty(), "");
-        }
-        Page page = order.isEmpty()
-                ? page(query)
-                : page(query).within(order.get().acceptedNanos(), order.get().changedNanos());
+        Page asked = page(query);
         AccountHistory.Books books = books(query);
-        List<AccountHistory.Fill> fills = read(
-                toldNanos, past -> past.fills(books, order.map(OrderState::id).orElse(null), page));
+        if (name.isEmpty()) {
+            return fills(books, null, asked);
+        }
+        Optional<OrderState> order = find(name.get(), books);
+        if (order.isPresent()) {
+            return fills(
+                    books,
+                    order.get().id(),
+                    asked.within(order.get().acceptedNanos(), order.get().changedNanos()));
+        }
+        boolean mayPrecedeTheHistory = name.get().tag().isEmpty()
+                && read(past -> Progress.read(past.sql()).orElseThrow().openedAt() > 0);
+        return mayPrecedeTheHistory ? fills(books, idOf(name.get()), asked) : Documents.page(Stream.empty(), "");
+    }
+
+    private JsonObject fills(AccountHistory.Books books, OrderState.Id order, Page page) {
+        List<AccountHistory.Fill> fills = read(past -> past.fills(books, order, page));
         return Documents.page(
                 fills.stream().map(fill -> AccountDocuments.execution(fill, markets.withId(fill.instrumentId()), ids)),
                 cursor(page.after(fills, AccountHistory.Fill::timeNanos), LongStream.empty()));
@@ -79,6 +116,7 @@ record AccountPast(Markets markets, HistoryAccess history, Ids ids, AccountState
 
     /** Balances are worked out backwards from the venue's, so a recent page costs the same however long the ledger is. */
     JsonObject ledger(Query query) {
+        query.allow("accountType", "UNIFIED");
         int assetId =
                 query.has("currency") ? markets.asset(query.text("currency")).id() : 0;
         Page page = page(query);
@@ -87,13 +125,13 @@ record AccountPast(Markets markets, HistoryAccess history, Ids ids, AccountState
         Map<Integer, Long> balances = new TreeMap<>();
         if (start.length == 0) {
             account.balances().forEach(held -> balances.put(held.assetId(), held.balance()));
-            read(account.timeNanos(), past -> past.changes(page.throughNanos(), sequence))
+            read(account.sequence(), past -> past.changes(page.throughNanos(), sequence))
                     .forEach((id, change) -> balances.merge(id, -change, Long::sum));
         }
         for (int index = LEDGER_NUMBERS; index + 1 < start.length; index += 2) {
             balances.put((int) start[index], start[index + 1]);
         }
-        List<AccountHistory.Entry> entries = read(0, past -> past.ledger(assetId, sequence, page));
+        List<AccountHistory.Entry> entries = read(past -> past.ledger(assetId, sequence, page));
         List<JsonObject> documents = new ArrayList<>();
         for (AccountHistory.Entry entry : entries) {
             documents.add(
@@ -110,20 +148,28 @@ record AccountPast(Markets markets, HistoryAccess history, Ids ids, AccountState
     }
 
     /** Unless the order has ended, the history must first catch up with the venue, or it would deny what has just happened. */
-    private Optional<OrderState> find(OrderName name) {
+    private Optional<OrderState> find(OrderName name, AccountHistory.Books books) {
         Question<Optional<OrderState>> search = past -> {
-            Optional<OrderState.Id> id = name.tag().isEmpty()
-                    ? Optional.of(new OrderState.Id(name.sessionId(), name.orderRef()))
-                    : past.newestWithTag(name.tag());
+            Optional<OrderState.Id> id =
+                    name.tag().isEmpty() ? Optional.of(idOf(name)) : past.newestWithTag(name.tag(), books);
             return id.isEmpty() ? Optional.empty() : past.order(id.get());
         };
-        return read(0, search)
+        return read(search)
                 .filter(order -> order.openQuantity() == 0 && name.tag().isEmpty())
-                .or(() -> read(account.timeNanos(), search));
+                .or(() -> read(account.sequence(), search));
     }
 
-    private <T> T read(long afterNanos, Question<T> question) {
-        return history.readAfter(afterNanos, sql -> question.ask(new AccountHistory(sql, account.accountId())));
+    private static OrderState.Id idOf(OrderName name) {
+        return new OrderState.Id(name.sessionId(), name.orderRef());
+    }
+
+    private <T> T read(Question<T> question) {
+        return read(0, question);
+    }
+
+    private <T> T read(long leastSequence, Question<T> question) {
+        return history.read(
+                leastSequence, sql -> question.ask(new AccountHistory(sql, account.accountId(), markets::valueOf)));
     }
 
     private JsonObject document(OrderState order) {
@@ -136,14 +182,16 @@ record AccountPast(Markets markets, HistoryAccess history, Ids ids, AccountState
 
     private Page page(Query query) {
         long fromNanos = MILLISECONDS.toNanos(query.millis("startTime", 0));
-        long endNanos =
-                query.has("endTime") ? MILLISECONDS.toNanos(query.millis("endTime", 0) + 1) - 1 : Long.MAX_VALUE;
-        long[] place = ids.cursorIn(query, PLACE_NUMBERS).orElse(new long[] {endNanos, 0});
+        long[] place = ids.cursorIn(query, PLACE_NUMBERS).orElse(new long[] {endNanos(query), 0});
         return new Page(
                 fromNanos,
                 place[0],
                 Math.max(0, Math.min(place[1], Integer.MAX_VALUE)),
                 query.limit(USUAL_ROWS, MOST_ROWS));
+    }
+
+    private static long endNanos(Query query) {
+        return query.has("endTime") ? MILLISECONDS.toNanos(query.millis("endTime", 0) + 1) - 1 : Long.MAX_VALUE;
     }
 
     private String cursor(Optional<Page> next, LongStream more) {

@@ -6,17 +6,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.AccountFollower;
 import meridian.client.Response;
+import meridian.client.query.AccountStatement;
 import meridian.client.query.QueryClient;
-import meridian.history.read.AccountHistory;
 import meridian.history.read.OrderState;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
@@ -43,7 +41,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     /** It is called on the stream's thread. */
     interface Listener {
         /** It will hear of all that happens from now on. */
-        void onFollowing(Ids ids);
+        void onFollowing();
 
         boolean wants(String topic);
 
@@ -52,6 +50,9 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         void onEnded(Refusal reason);
     }
 
+    /** @param account as of a record after which every order is known */
+    private record Start(Ids ids, OpenOrders orders, AccountStatement account) {}
+
     private final Key key;
     private final Sources sources;
     private final Markets markets;
@@ -59,11 +60,12 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private final AccountFollower follower;
     private final Set<Listener> listeners = new LinkedHashSet<>();
     private final Queue<AccountFollower.Sent> unpublished = new ArrayDeque<>();
-    private final Set<Integer> changedPositions = new TreeSet<>();
 
     /** Null until the venue has listed them. */
     private OpenOrders orders;
 
+    private PositionChanges positions;
+    private AccountStatement listed;
     private Ids ids;
     private boolean isAsking;
     private boolean walletHasChanged;
@@ -84,7 +86,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     void add(Listener listener) {
         listeners.add(listener);
         if (orders != null) {
-            listener.onFollowing(ids);
+            listener.onFollowing();
         }
     }
 
@@ -110,18 +112,20 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         unpublished.addAll(responses);
         if (orders == null && !isAsking) {
             ask(
-                    venue -> Map.entry(
-                            key.ids(venue, markets),
-                            new OpenOrders(
-                                    venue.openOrders(0, 0), venue.account(0).sequence(), markets)),
+                    venue -> new Start(
+                            sources.queries().ids(key, venue),
+                            new OpenOrders(venue.openOrders(0, 0), markets),
+                            venue.account(0)),
                     start -> {
-                        ids = start.getKey();
+                        ids = start.ids();
                         if (ids.timelines().present() != follower.connectedTimeline()) {
                             throw Refusal.restarted();
                         }
-                        orders = start.getValue();
+                        orders = start.orders();
+                        listed = start.account();
+                        positions = new PositionChanges(listed);
                         publish();
-                        listeners.forEach(listener -> listener.onFollowing(ids));
+                        listeners.forEach(Listener::onFollowing);
                     });
         }
         publish();
@@ -155,15 +159,14 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         if (!unpublished.isEmpty()) {
             publishOrdersAndFills();
         }
-        if (!isAsking && (walletHasChanged || !changedPositions.isEmpty())) {
-            List<Integer> bookIds = List.copyOf(changedPositions);
-            changedPositions.clear();
+        if (!isAsking && (walletHasChanged || !positions.isEmpty())) {
+            List<PositionChanges.Change> changes = positions.take();
             walletHasChanged = false;
-            ask(venue -> venue.account(0), account -> {
+            ask(key::shownAccount, account -> {
                 send(
                         POSITIONS,
-                        bookIds.stream()
-                                .map(id -> AccountDocuments.position(account, markets.withId(id), sources.books()))
+                        changes.stream()
+                                .flatMap(change -> change.documents(account, sources.books()))
                                 .toList());
                 send(WALLET, isWanted(WALLET) ? List.of(AccountDocuments.wallet(account, markets)) : List.of());
             });
@@ -177,26 +180,26 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         boolean positionsAreWanted = isWanted(POSITIONS);
         while (!unpublished.isEmpty() && isOfKnownBook(unpublished.element().response())) {
             AccountFollower.Sent sent = unpublished.remove();
-            key.onTold(sent.response().header());
+            key.onTold(ids.timelines().present(), sent.response().sequence());
             OrderState order = orders.apply(sent);
-            if (sent.response().sequence() <= orders.listedThrough()) {
+            if (sent.response().sequence() <= listed.sequence()) {
                 continue; // It came before any subscription, and its order may not be known.
             }
             if (order != null && ordersAreWanted) {
                 changed.add(AccountDocuments.order(
-                        order, markets.withId(order.terms().instrumentId()), ids));
+                        order, markets.withId(order.terms().instrumentId()), ids, listed::timeNanos));
             }
             if (sent.response() instanceof Response.OrderFilled fill) {
                 Market market = markets.withId(fill.instrumentId());
                 fills.add(AccountDocuments.execution(
-                        execution(
+                        OpenOrders.execution(
                                 sent.sessionId(),
                                 fill,
                                 order == null ? "" : order.terms().tag()),
                         market,
                         ids));
-                if (!market.isSpot() && positionsAreWanted) {
-                    changedPositions.add(market.id());
+                if (!market.isSpot()) {
+                    positions.onFill(market, fill, positionsAreWanted);
                 }
             }
         }
@@ -214,22 +217,6 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             return markets.has(order.instrumentId());
         }
         return !(response instanceof Response.OrderFilled fill) || markets.has(fill.instrumentId());
-    }
-
-    private static AccountHistory.Fill execution(int sessionId, Response.OrderFilled fill, String tag) {
-        return new AccountHistory.Fill(
-                fill.sequence(),
-                fill.timeNanos(),
-                fill.executionId(),
-                new OrderState.Id(sessionId, fill.orderRef()),
-                tag,
-                fill.instrumentId(),
-                fill.side(),
-                fill.liquidity(),
-                fill.price(),
-                fill.quantity(),
-                fill.openQuantity(),
-                fill.fee());
     }
 
     private boolean isWanted(String topic) {

@@ -67,9 +67,9 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
     }
 
     @Override
-    public void onFollowing(Ids ids) {
+    public void onFollowing() {
         try {
-            key.lossForStreams.throwIfDue(ids);
+            key.loss().onStream();
         } catch (Refusal lost) {
             onEnded(lost);
             return;

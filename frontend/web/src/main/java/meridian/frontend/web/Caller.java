@@ -14,19 +14,19 @@ final class Caller {
     /** An answer costs one more request for each so many bytes. */
     private static final int BYTES_PER_REQUEST = 16 << 10;
 
-    private static final int MOST_WAITING_FOR_HISTORY = 16;
-
     /** Guarded by {@link Callers}. */
     int connections;
 
     private final String who;
     private final int requestsPerSecond;
+    private final int mostWaitingForHistory;
     private final Allowance allowance = new Allowance(BURST_NANOS, System.nanoTime());
     private final AtomicInteger waitingForHistory = new AtomicInteger();
     private CompletableFuture<?> lastForHistory = CompletableFuture.completedFuture(null);
 
     /** @param who such as "an address" */
-    Caller(String who, int requestsPerSecond) {
+    Caller(String who, int requestsPerSecond, int mostWaitingForHistory) {
+        this.mostWaitingForHistory = mostWaitingForHistory;
         this.who = who;
         this.requestsPerSecond = requestsPerSecond;
     }
@@ -42,10 +42,10 @@ final class Caller {
         allowance.spend(TimeUnit.SECONDS.toNanos(bytes / BYTES_PER_REQUEST) / requestsPerSecond, System.nanoTime());
     }
 
-    /** One at a time, so that an address holds only one of the threads. */
+    /** One at a time, so that a caller holds only one of the threads. */
     synchronized <T> CompletableFuture<T> askHistory(Supplier<T> question, Executor threads) {
-        if (waitingForHistory.get() >= MOST_WAITING_FOR_HISTORY) {
-            throw Refusal.tooMany("an address may wait for " + MOST_WAITING_FOR_HISTORY + " answers from the history");
+        if (waitingForHistory.get() >= mostWaitingForHistory) {
+            throw Refusal.tooMany(who + " may wait for " + mostWaitingForHistory + " answers from the history");
         }
         waitingForHistory.incrementAndGet();
         CompletableFuture<T> answer = lastForHistory

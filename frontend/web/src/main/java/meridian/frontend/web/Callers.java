@@ -6,6 +6,7 @@ import java.util.Map;
 /** Counts connections, for all of the server's threads. */
 final class Callers {
     private static final int MOST_CONNECTIONS = 16_000;
+    private static final int MOST_WAITING_FOR_HISTORY = 16;
 
     /** So many beyond an address's limit are kept until they can be told why they are not served. */
     private static final int SPARE_CONNECTIONS = 8;
@@ -23,8 +24,8 @@ final class Callers {
         if (connections >= MOST_CONNECTIONS) {
             return null;
         }
-        Caller caller =
-                byAddress.computeIfAbsent(address, absent -> new Caller("an address", settings.requestsPerSecond()));
+        Caller caller = byAddress.computeIfAbsent(
+                address, absent -> new Caller("an address", settings.requestsPerSecond(), MOST_WAITING_FOR_HISTORY));
         if (caller.connections >= settings.connectionsPerAddress() + SPARE_CONNECTIONS) {
             return null;
         }

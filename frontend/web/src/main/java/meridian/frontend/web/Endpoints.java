@@ -5,10 +5,12 @@ import static meridian.frontend.web.Documents.millis;
 
 import io.vertx.core.json.JsonObject;
 import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import meridian.history.rows.Candles;
 
 /** The result of each REST request. */
 record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAccess history) {
@@ -38,13 +40,12 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
     }
 
     private JsonObject instruments(Query query) {
-        return list(
-                        query,
-                        chosen(query)
-                                .filter(market -> !query.has("status")
-                                        || query.text("status").equals(Documents.status(market)))
-                                .map(Documents::instrument))
-                .put("nextPageCursor", "");
+        String status = query.text("status", "");
+        List<JsonObject> instruments = chosen(query)
+                .filter(market -> status.isEmpty() || status.equals(Documents.status(market)))
+                .map(Documents::instrument)
+                .toList();
+        return list(query, query.whole(instruments, MOST_ENTRIES).stream()).put("nextPageCursor", "");
     }
 
     private JsonObject tickers(Query query) {
@@ -60,28 +61,26 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
     }
 
     private JsonObject trades(Query query) {
-        Market market = market(query);
         int limit = query.limit(USUAL_ENTRIES, MOST_ENTRIES);
         Ids ids = markets.ids();
-        var trades = history.ask(market, Long.MAX_VALUE, past -> past.lastTrades(limit));
+        NavigableMap<Long, JsonObject> trades = new TreeMap<>();
+        for (Market market : everListed(query)) {
+            history.ask(market, Long.MAX_VALUE, past -> past.lastTrades(limit))
+                    .forEach(trade -> trades.put(
+                            trade.executionId(),
+                            JsonObject.of("execId", ids.madeBy(trade.sequence(), trade.executionId()))
+                                    .put("symbol", market.symbol())
+                                    .put("price", market.price(trade.price()))
+                                    .put("size", market.quantity(trade.quantity()))
+                                    .put("side", Documents.takerSide(trade))
+                                    .put("time", Long.toString(millis(trade.timeNanos())))));
+        }
         markets.requireTimeline(ids.timelines().present());
-        return list(
-                query,
-                trades.stream()
-                        .map(trade -> JsonObject.of(
-                                        "execId",
-                                        ids.madeBy(trade.sequence(), trade.executionId()),
-                                        "symbol",
-                                        market.symbol())
-                                .put("price", market.price(trade.price()))
-                                .put("size", market.quantity(trade.quantity()))
-                                .put("side", Documents.takerSide(trade))
-                                .put("time", Long.toString(millis(trade.timeNanos())))));
+        return list(query, trades.descendingMap().values().stream().limit(limit));
     }
 
     /** The newest periods of the range, or the oldest if it has only a start. */
     private JsonObject candles(Query query) {
-        Market market = market(query);
         Interval interval = Interval.named(query.text("interval"));
         int limit = query.limit(USUAL_ENTRIES, MOST_ENTRIES);
         long start = interval.start(query.millis("start", 0), 0);
@@ -90,42 +89,49 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
                 query.millis("end", query.has("start") ? interval.start(start, limit - 1) : Long.MAX_VALUE));
         long fromNanos = MILLISECONDS.toNanos(Math.max(start, interval.start(end, 1 - limit)));
         long beforeNanos = MILLISECONDS.toNanos(interval.start(end, 1));
-        var periods = history.ask(
-                market,
-                beforeNanos,
-                past -> past.candles(fromNanos, beforeNanos, minute -> interval.start(millis(minute), 0)));
+        NavigableMap<Long, DecimalCandle> periods = new TreeMap<>();
+        for (Market market : everListed(query)) {
+            history.ask(
+                            market,
+                            beforeNanos,
+                            past -> past.candles(fromNanos, beforeNanos, minute -> interval.start(millis(minute), 0)))
+                    .forEach((period, candle) ->
+                            periods.merge(period, DecimalCandle.of(candle, market), DecimalCandle::joinedWith));
+        }
         return list(
                         query,
                         periods.descendingMap().entrySet().stream()
-                                .map(period -> candle(market, period.getKey(), period.getValue())))
-                .put("symbol", market.symbol());
+                                .map(period -> period.getValue().row(period.getKey())))
+                .put("symbol", query.text("symbol").toUpperCase(Locale.ROOT));
     }
 
-    private static List<String> candle(Market market, long startMillis, Candles.Candle candle) {
-        return List.of(
-                Long.toString(startMillis),
-                market.price(candle.open()),
-                market.price(candle.high()),
-                market.price(candle.low()),
-                market.price(candle.close()),
-                market.quantity(candle.volume()),
-                market.money(candle.turnover()));
-    }
-
+    /** The newest of the range, or the oldest if it has a start. ccxt pages forward, and guesses where each page's range should end. */
     private JsonObject fundings(Query query) {
-        Market market = market(query);
         int limit = query.limit(USUAL_ENTRIES, USUAL_ENTRIES);
+        boolean oldest = query.has("startTime");
         long fromNanos = MILLISECONDS.toNanos(query.millis("startTime", 0));
         long beforeNanos = MILLISECONDS.toNanos(query.millis("endTime", millis(markets.venueNanos())) + 1);
-        return list(
-                query,
-                history.ask(market, beforeNanos, past -> past.fundings(fromNanos, beforeNanos, limit)).stream()
-                        .map(funding -> JsonObject.of(
-                                        "symbol",
-                                        market.symbol(),
-                                        "fundingRate",
-                                        funding.rate().toPlainString())
-                                .put("fundingRateTimestamp", Long.toString(millis(funding.timeNanos())))));
+        NavigableMap<Long, JsonObject> rates = new TreeMap<>();
+        for (Market market : everListed(query)) {
+            history.ask(market, beforeNanos, past -> past.fundings(fromNanos, beforeNanos, limit, oldest))
+                    .forEach(funding -> rates.put(
+                            funding.timeNanos(),
+                            JsonObject.of("symbol", market.symbol())
+                                    .put("fundingRate", funding.rate().toPlainString())
+                                    .put("fundingRateTimestamp", Long.toString(millis(funding.timeNanos())))));
+        }
+        while (rates.size() > limit) {
+            rates.remove(oldest ? rates.lastKey() : rates.firstKey());
+        }
+        return list(query, rates.descendingMap().values().stream());
+    }
+
+    /** Every book that has had the request's symbol. */
+    private List<Market> everListed(Query query) {
+        if (!query.has("symbol")) {
+            throw Refusal.badParameter("symbol is missing");
+        }
+        return markets.chosenBy(query);
     }
 
     private Market market(Query query) {
@@ -133,7 +139,8 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
     }
 
     private Stream<Market> chosen(Query query) {
-        return query.has("symbol") ? Stream.of(market(query)) : markets.of(query.category());
+        markets.requireCurrent();
+        return markets.chosenBy(query).stream().filter(market -> !markets.hasRelisted(market));
     }
 
     private static JsonObject list(Query query, Stream<?> entries) {

@@ -18,11 +18,12 @@ import org.agrona.CloseHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The history's database, with a connection for each thread that asks. Every call blocks. */
+/** The history's database, with a connection for each thread that asks. Calls block, unless they say otherwise. */
 final class HistoryAccess {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryAccess.class);
     private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long LONGEST_VISIT_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROMPT_MILLIS = 200;
 
@@ -34,6 +35,44 @@ final class HistoryAccess {
     @FunctionalInterface
     interface Question<T> {
         T ask(MarketHistory history) throws SQLException;
+    }
+
+    /** @param sequence that of the history's last record at the time */
+    private record Found<T>(T value, long sequence) {}
+
+    /** The reads for one request of a key, on a thread of that key's. They end in time even if the database hangs. */
+    final class Visit {
+        private final long receivedNanos;
+        private long sequence;
+
+        private Visit(long leastSequence, long receivedNanos) {
+            this.receivedNanos = receivedNanos;
+            sequence = leastSequence;
+        }
+
+        <T> T read(long leastSequence, Reading<T> reading) {
+            for (long startNanos = System.nanoTime();
+                    System.nanoTime() - startNanos < CATCH_UP_NANOS && leftNanos() > 0;
+                    LockSupport.parkNanos(POLL_NANOS)) {
+                Optional<Found<T>> found = readInTurn(Math.max(sequence, leastSequence), reading)
+                        .completeOnTimeout(Optional.empty(), leftNanos(), TimeUnit.NANOSECONDS)
+                        .join();
+                if (found.isPresent()) {
+                    sequence = found.get().sequence();
+                    return found.get().value();
+                }
+            }
+            throw outOfDate();
+        }
+
+        /** The newest record that its reads may have shown. */
+        long readThrough() {
+            return sequence;
+        }
+
+        private long leftNanos() {
+            return receivedNanos + LONGEST_VISIT_NANOS - System.nanoTime();
+        }
     }
 
     private final WebSettings settings;
@@ -53,37 +92,30 @@ final class HistoryAccess {
     <T> T ask(Market market, long neededNanos, Question<T> question) {
         long dueNanos = Math.min(neededNanos, markets.venueNanos() - STALE_NANOS);
         return read(dueNanos, 0, sql -> question.ask(new MarketHistory(sql, market.id())))
-                .orElseThrow();
+                .orElseThrow()
+                .value();
     }
 
-    /** For a key's thread. It waits until the history has every record of that time. */
-    <T> T readAfter(long timeNanos, Reading<T> reading) {
-        for (long startNanos = System.nanoTime();
-                System.nanoTime() - startNanos < CATCH_UP_NANOS;
-                LockSupport.parkNanos(POLL_NANOS)) {
-            Optional<T> answer = readInTurn(timeNanos, reading).join();
-            if (answer.isPresent()) {
-                return answer.get();
-            }
-        }
-        throw outOfDate();
+    /** Each of its reads waits until the history has the record with that number. */
+    Visit visit(long leastSequence, long receivedNanos) {
+        return new Visit(leastSequence, receivedNanos);
     }
 
-    /** For what an answer can do without. */
-    <T> Optional<T> readIfPrompt(Reading<T> reading) {
+    /** For what an answer can do without. It does not block. */
+    <T> CompletableFuture<Optional<T>> readIfPrompt(Reading<T> reading) {
         return readInTurn(0, reading)
                 .completeOnTimeout(Optional.empty(), PROMPT_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(unavailable -> Optional.empty())
-                .join();
+                .handle((found, unavailable) -> unavailable == null ? found.map(Found::value) : Optional.empty());
     }
 
-    private <T> CompletableFuture<Optional<T>> readInTurn(long afterNanos, Reading<T> reading) {
+    /** One that has been completed before its turn is not made. */
+    private <T> CompletableFuture<Optional<Found<T>>> readInTurn(long leastSequence, Reading<T> reading) {
         return CompletableFuture.supplyAsync(
-                () -> read(markets.venueNanos() - STALE_NANOS, afterNanos, reading), accountThreads);
+                () -> read(markets.venueNanos() - STALE_NANOS, leastSequence, reading), accountThreads);
     }
 
-    /** Refuses if the history ends before the first time, and is empty unless it goes beyond the second. */
-    private <T> Optional<T> read(long dueNanos, long afterNanos, Reading<T> reading) {
+    /** Refuses if the history ends before that time, and is empty unless it has that record. */
+    private <T> Optional<Found<T>> read(long dueNanos, long leastSequence, Reading<T> reading) {
         Sql sql = idle.poll();
         try {
             if (sql == null) {
@@ -98,9 +130,9 @@ final class HistoryAccess {
             Optional<Progress> sound = found.filter(progress -> progress.clusterId() == settings.clusterId()
                     && progress.abandonedAfter().isEmpty()
                     && progress.timeNanos() >= dueNanos);
-            boolean goesBeyond =
-                    sound.isPresent() && (afterNanos == 0 || sound.get().timeNanos() > afterNanos);
-            Optional<T> answer = goesBeyond ? Optional.of(reading.read(sql)) : Optional.empty();
+            Optional<Found<T>> answer = sound.isPresent() && sound.get().sequence() >= leastSequence
+                    ? Optional.of(new Found<>(reading.read(sql), sound.get().sequence()))
+                    : Optional.empty();
             sql.commit();
             idle.add(sql);
             sql = null;

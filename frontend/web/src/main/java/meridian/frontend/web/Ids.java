@@ -56,9 +56,9 @@ record Ids(VenueTimelines timelines) {
         if (!parts.matches()) {
             throw foreign;
         }
-        if (!parts.group(2).equals(ending(timelines.present()))) {
+        if (!hasLostNothingSince(parts.group(2))) {
             throw Refusal.historyLost(
-                    "the venue has restarted since it gave this cursor, and may have lost history; begin again with the first page");
+                    "the venue has lost history since it gave this cursor; begin again with the first page");
         }
         try {
             long[] numbers = Stream.of(parts.group(1).split("_", -1))
@@ -71,6 +71,17 @@ record Ids(VenueTimelines timelines) {
         } catch (NumberFormatException e) {
             throw foreign;
         }
+    }
+
+    private boolean hasLostNothingSince(String timelineEnding) {
+        long resumedAt = timelines
+                .newestAfterLoss()
+                .map(VenueTimelines.Timeline::firstSequence)
+                .orElse(0L);
+        return timelineEnding.equals(ending(timelines.present()))
+                || timelines.all().stream()
+                        .anyMatch(timeline -> timeline.firstSequence() >= resumedAt
+                                && timelineEnding.equals(ending(timeline.name())));
     }
 
     private String ending(long timeline) {

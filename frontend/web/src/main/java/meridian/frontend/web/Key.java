@@ -5,36 +5,37 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import meridian.client.Response;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
+import meridian.client.query.AccountStatement;
 import meridian.client.query.QueryClient;
+import org.agrona.collections.Long2LongHashMap;
 
 /** An API key. Only the venue knows whether it has been revoked, so all that it asks for is done under its own session. For any thread. */
 final class Key {
     private static final String ALGORITHM = "HmacSHA256";
 
-    // A program often reads its stream apart from where it trades, so each is told.
-    final LossNotice lossForRequests;
-    final LossNotice lossForStreams;
-
-    private final Caller orders;
+    private final Caller share;
     private final ApiKey name;
     private final String password;
     private final Mac signer;
-    private volatile Response.Header newestTold = new Response.Header(0, 0, 0, 0);
+    private final Long2LongHashMap toldByTimeline = new Long2LongHashMap(-1);
+    private volatile LossNotice loss = LossNotice.none();
+    private volatile int accountId;
+    private volatile boolean isLoggedIn;
     private volatile boolean isAdmitted;
     private volatile Ids ids;
 
     Key(ApiKey name, MasterKey master, int ordersPerSecond) {
         this.name = name;
-        lossForRequests = new LossNotice(name.sessionId());
-        lossForStreams = new LossNotice(name.sessionId());
         String secret = master.secretOf(name);
         password = ApiKey.password(secret);
-        orders = new Caller("a key", ordersPerSecond);
+        share = new Caller("a key", ordersPerSecond, KeyQueries.MOST_WAITING);
         try {
             signer = Mac.getInstance(ALGORITHM);
             signer.init(new SecretKeySpec(secret.getBytes(StandardCharsets.US_ASCII), ALGORITHM));
@@ -63,14 +64,21 @@ final class Key {
         return password;
     }
 
-    /** Those of its account. They are asked for once in each timeline but the first. */
-    Ids ids(QueryClient venue, Markets markets) {
-        return knownIds(markets).orElseGet(() -> {
-            Ids asked = new Ids(venue.timelines(0));
-            markets.requireTimeline(asked.timelines().present());
-            ids = asked;
-            return asked;
-        });
+    int accountId(QueryClient venue) {
+        if (accountId == 0) {
+            accountId = venue.account(0).accountId();
+        }
+        return accountId;
+    }
+
+    void onTimeline(Ids ownIds, LossNotice notice) {
+        loss = notice; // First, since orders go out as soon as the IDs are known.
+        ids = ownIds;
+    }
+
+    /** It is up to date once the key's IDs are known. */
+    LossNotice loss() {
+        return loss;
     }
 
     Optional<Ids> knownIds(Markets markets) {
@@ -81,24 +89,41 @@ final class Key {
                         .filter(own -> markets.areOf(own.timelines().present()));
     }
 
-    /** Whatever it reads from this server afterwards reflects this response. Time orders them, since a restored venue uses numbers again. */
-    synchronized void onTold(Response.Header response) {
-        if (response.timeNanos() > newestTold.timeNanos()
-                || (response.timeNanos() == newestTold.timeNanos() && response.sequence() > newestTold.sequence())) {
-            newestTold = response;
-        }
+    /** Whatever it reads from this server afterwards reflects that record. */
+    synchronized void onTold(long timeline, long sequence) {
+        toldByTimeline.put(timeline, Math.max(sequence, toldThrough(timeline)));
     }
 
-    Response.Header newestTold() {
-        return newestTold;
+    synchronized long toldThrough(long timeline) {
+        return Math.max(0, toldByTimeline.get(timeline));
+    }
+
+    /** For an answer that shows the account, or anything that this client has been told before. */
+    AccountStatement shownAccount(QueryClient venue) {
+        AccountStatement account = venue.account(0);
+        onTold(venue.connectedTimeline(), account.sequence());
+        return account;
+    }
+
+    <T> CompletableFuture<T> askHistory(Supplier<T> question, Executor threads) {
+        return share.askHistory(question, threads);
     }
 
     /** Its orders have an allowance of their own while the venue admits it. A revoked key can still sign, and has only its address's. */
     Caller payer(Caller address) {
-        return isAdmitted ? orders : address;
+        return isAdmitted ? share : address;
     }
 
     void setAdmitted(boolean admitted) {
         isAdmitted = admitted;
+    }
+
+    /** Whether this server has its login for orders. */
+    boolean isLoggedIn() {
+        return isLoggedIn;
+    }
+
+    void setLoggedIn(boolean loggedIn) {
+        isLoggedIn = loggedIn;
     }
 }

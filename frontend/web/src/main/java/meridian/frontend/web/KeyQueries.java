@@ -7,29 +7,34 @@ import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import meridian.client.Response;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
+import meridian.history.read.AccountHistory;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 
 /** Reads for keys. Each that is reading has a thread and a connection of its own, so one that waits holds up no other. */
 final class KeyQueries {
+    static final int MOST_WAITING = 64;
+
     /** About as many as one front end for queries takes. */
     private static final int MOST_KEYS = 1_000;
 
-    private static final int MOST_WAITING = 64;
+    /** An account may have 64 keys, but only 16 connections at a front end, for all servers together. Its other keys connect for a turn at a time. */
+    private static final int KEPT_CONNECTIONS_PER_ACCOUNT = 4;
+
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long UPKEEP_MILLIS = 100;
     private static final long FALLBACK_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-    /** No answer is older than this anyway. So a record that a restored venue has lost is not waited for. */
-    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    private record Read<T>(Function<QueryClient, T> question, CompletableFuture<T> answer) {
+    /** @param isClients whether a client has asked for it, so that more may follow */
+    private record Read<T>(Function<QueryClient, T> question, boolean isClients, CompletableFuture<T> answer) {
         void run(QueryClient venue, Markets markets) {
             if (!answer.isDone()) {
                 long timeline = markets.reference().timelines().present();
@@ -43,19 +48,38 @@ final class KeyQueries {
 
     private final WebSettings.Login login;
     private final Markets markets;
+    private final HistoryAccess history;
     private final Executor threads;
+    private final Map<Integer, Semaphore> keptByAccount = new ConcurrentHashMap<>();
     private final Map<Key, BlockingQueue<Read<?>>> waiting = new HashMap<>();
     private final Map<Key, CompletableFuture<Ids>> askedForIds = new HashMap<>();
     private volatile long unansweredNanos = System.nanoTime() - FALLBACK_NANOS;
 
-    KeyQueries(WebSettings.Login login, Markets markets, Executor threads) {
+    KeyQueries(WebSettings.Login login, Markets markets, HistoryAccess history, Executor threads) {
+        this.history = history;
         this.login = login;
         this.markets = markets;
         this.threads = threads;
     }
 
     /** For any thread. The question may block. */
-    synchronized <T> CompletableFuture<T> ask(Key key, Function<QueryClient, T> question) {
+    <T> CompletableFuture<T> ask(Key key, Function<QueryClient, T> question) {
+        return enqueue(key, new Read<>(question, true, new CompletableFuture<>()));
+    }
+
+    /** For any thread. Orders must go on while queries are not answered, so it fails only if the venue refuses the key in time. */
+    CompletableFuture<Void> refuseIfRevoked(Key key) {
+        var check = new Read<>(venue -> venue.account(0), false, new CompletableFuture<>());
+        return Refusal.after(KeySession.DEADLINE_NANOS, enqueue(key, check), Refusal::notCarriedOut)
+                .handle((account, failure) -> {
+                    if (failure != null && Refusal.of(failure).retCode == Refusal.UNKNOWN_KEY) {
+                        throw Refusal.revokedKey();
+                    }
+                    return null;
+                });
+    }
+
+    private synchronized <T> CompletableFuture<T> enqueue(Key key, Read<T> read) {
         if (!waiting.containsKey(key)) {
             if (waiting.size() >= MOST_KEYS) {
                 return CompletableFuture.failedFuture(
@@ -65,7 +89,6 @@ final class KeyQueries {
             threads.execute(() -> serve(key, reads));
             waiting.put(key, reads);
         }
-        Read<T> read = new Read<>(question, new CompletableFuture<>());
         return waiting.get(key).offer(read)
                 ? read.answer()
                 : CompletableFuture.failedFuture(Refusal.tooMany("a key may wait for " + MOST_WAITING + " answers"));
@@ -76,15 +99,34 @@ final class KeyQueries {
         return key.knownIds(markets).map(CompletableFuture::completedFuture).orElseGet(() -> askForIds(key));
     }
 
+    /** On the key's thread. They are asked for once in each timeline but the first. */
+    Ids ids(Key key, QueryClient venue) {
+        return key.knownIds(markets).orElseGet(() -> {
+            Ids asked = new Ids(venue.timelines(0));
+            markets.requireTimeline(asked.timelines().present());
+            key.onTimeline(
+                    asked,
+                    key.loss().in(asked.timelines(), key.sessionId(), sequence -> hasTradedFrom(sequence, key, venue)));
+            return asked;
+        });
+    }
+
+    /** False if the history does not say so promptly. */
+    private boolean hasTradedFrom(long sequence, Key key, QueryClient venue) {
+        int accountId = key.accountId(venue);
+        return history.readIfPrompt(
+                        sql -> new AccountHistory(sql, accountId).newestAcceptance(key.sessionId()) >= sequence)
+                .join()
+                .orElse(false);
+    }
+
     /** All of a key's requests wait for one answer. */
     private synchronized CompletableFuture<Ids> askForIds(Key key) {
         askedForIds.values().removeIf(CompletableFuture::isDone);
-        return askedForIds.computeIfAbsent(key, first -> {
-            CompletableFuture<Ids> answer = ask(key, venue -> key.ids(venue, markets));
-            CompletableFuture.delayedExecutor(KeySession.DEADLINE_NANOS, TimeUnit.NANOSECONDS, Runnable::run)
-                    .execute(() -> answer.completeExceptionally(Refusal.notCarriedOut()));
-            return answer;
-        });
+        return askedForIds.computeIfAbsent(
+                key,
+                first -> Refusal.after(
+                        KeySession.DEADLINE_NANOS, ask(key, venue -> ids(key, venue)), Refusal::notCarriedOut));
     }
 
     private List<InetSocketAddress> ports() {
@@ -93,18 +135,13 @@ final class KeyQueries {
 
     private void serve(Key key, BlockingQueue<Read<?>> reads) {
         Refusal ending = Refusal.unavailable("the venue does not answer just now");
-        try (ClientNetwork network = login.networks().get();
-                QueryClient venue = new QueryClient(network, Clock.SYSTEM, ports(), key.sessionId(), key.password())) {
-            for (long usedNanos = System.nanoTime();
-                    System.nanoTime() - usedNanos < IDLE_NANOS || !retire(key, reads); ) {
-                Read<?> read = reads.poll(UPKEEP_MILLIS, TimeUnit.MILLISECONDS);
-                network.poll(0);
-                venue.doWork(System.nanoTime());
-                if (read != null) {
-                    run(read, key, venue);
-                    usedNanos = System.nanoTime();
+        try (ClientNetwork network = login.networks().get()) {
+            do {
+                try (QueryClient venue =
+                        new QueryClient(network, Clock.SYSTEM, ports(), key.sessionId(), key.password())) {
+                    useConnection(key, reads, network, venue);
                 }
-            }
+            } while (!retire(key, reads));
         } catch (Refusal unanswered) {
             ending = unanswered;
         } catch (InterruptedException e) {
@@ -116,13 +153,41 @@ final class KeyQueries {
         }
     }
 
-    /** Throws if the venue has not answered, since those behind it would each wait as long. */
-    private void run(Read<?> read, Key key, QueryClient venue) {
+    private void useConnection(Key key, BlockingQueue<Read<?>> reads, ClientNetwork network, QueryClient venue)
+            throws InterruptedException {
+        Read<?> read = reads.take();
+        int accountId = run(read, key, venue);
+        Semaphore places =
+                keptByAccount.computeIfAbsent(accountId, first -> new Semaphore(KEPT_CONNECTIONS_PER_ACCOUNT));
+        for (long startNanos = System.nanoTime(); !(read.isClients() && places.tryAcquire()); run(read, key, venue)) {
+            if (reads.isEmpty() || System.nanoTime() - startNanos > TURN_NANOS) {
+                return;
+            }
+            read = reads.remove();
+        }
         try {
-            Response.Header told = key.newestTold();
-            read.run(
-                    venue.atLeast(markets.venueNanos() - told.timeNanos() < RECENT_NANOS ? told.sequence() : 0),
-                    markets);
+            for (long usedNanos = System.nanoTime(); System.nanoTime() - usedNanos < IDLE_NANOS; ) {
+                read = reads.poll(UPKEEP_MILLIS, TimeUnit.MILLISECONDS);
+                network.poll(0);
+                venue.doWork(System.nanoTime());
+                if (read != null) {
+                    run(read, key, venue);
+                    usedNanos = System.nanoTime();
+                }
+            }
+        } finally {
+            places.release();
+        }
+    }
+
+    /** Returns the key's account, or 0 if that is not known. Throws if the venue has not answered, since those behind it would each wait as long. */
+    private int run(Read<?> read, Key key, QueryClient venue) {
+        int accountId = 0;
+        try {
+            markets.requireCurrent();
+            venue.atLeast(key.toldThrough(markets.reference().timelines().present()));
+            accountId = key.accountId(venue);
+            read.run(venue, markets);
         } catch (QueryException e) {
             if (!venue.isRefused()) {
                 unansweredNanos = System.nanoTime();
@@ -135,6 +200,7 @@ final class KeyQueries {
         } catch (RuntimeException e) {
             read.answer().completeExceptionally(e);
         }
+        return accountId;
     }
 
     private synchronized boolean retire(Key key, BlockingQueue<Read<?>> reads) {

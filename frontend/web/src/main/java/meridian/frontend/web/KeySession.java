@@ -34,7 +34,8 @@ final class KeySession implements Duty {
     /** From a request's arrival. An order that is sequenced later is rejected, and nothing is sent later. */
     static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1_500);
 
-    private static final long UNKNOWN_NANOS = SECONDS.toNanos(5);
+    static final long UNKNOWN_NANOS = SECONDS.toNanos(5);
+
     private static final long IDLE_NANOS = SECONDS.toNanos(60);
     private static final int MOST_WAITING = 16_384;
 
@@ -118,6 +119,7 @@ final class KeySession implements Duty {
             logins.spend(NANOS_PER_LOGIN, nowNanos);
             turn = new Turn(sent.isEmpty() ? config : config.resumingFrom(nextResponse, timelineName));
         }
+        key.setLoggedIn(turn != null && turn.isReady);
         return turn == null ? 0 : turn.session.doWork(nowNanos);
     }
 
@@ -143,8 +145,15 @@ final class KeySession implements Duty {
             call.outcome.completeExceptionally(Refusal.notCarriedOut());
             return;
         }
+        long venueNanos = turn.session.observedAt(call.receivedNanos);
+        if (!OrderRequests.fitToVenueTime(request, venueNanos)) {
+            call.outcome.completeExceptionally(
+                    Refusal.outsideWindow(
+                            "the timestamp is far ahead of the venue's time, so this server's clock or the venue's is wrong; try another server"));
+            return;
+        }
         if (Envelope.isSheddable(request, 0, request.capacity())) {
-            Envelope.setDeadline(request, 0, turn.session.observedAt(call.receivedNanos) + DEADLINE_NANOS);
+            Envelope.setDeadline(request, 0, venueNanos + DEADLINE_NANOS);
         }
         call.clientOrderId = turn.session.send(request, 0, request.capacity());
         sent.add(call);
@@ -196,7 +205,7 @@ final class KeySession implements Duty {
                     && !sent.isEmpty()
                     && sent.element().clientOrderId == Envelope.outcomeId(message, offset)) {
                 Response outcome = Responses.decode(number, message, offset);
-                key.onTold(outcome.header());
+                key.onTold(presentTimeline, outcome.sequence());
                 sent.remove().outcome.complete(outcome);
             }
         }

@@ -63,8 +63,8 @@ final class Keyring {
                     "args must be the key, the time at which the signature expires, and the signature");
         }
         Key key = verify(args.getString(0), "GET/realtime" + args.getString(1), new byte[0], args.getString(2));
-        long leftMillis =
-                Query.of(JsonObject.of("expires", args.getString(1))).millis("expires", 0) - System.currentTimeMillis();
+        long leftMillis = new Query(JsonObject.of("expires", args.getString(1))).millis("expires", 0)
+                - System.currentTimeMillis();
         if (leftMillis <= 0 || leftMillis > LONGEST_WINDOW_MILLIS) {
             throw Refusal.outsideWindow("the signature must expire within the next " + LONGEST_WINDOW_MILLIS + " ms");
         }

@@ -14,17 +14,28 @@ import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;
 import org.agrona.DirectBuffer;
 
-/** Follows every book's market data, on a thread of its own. */
+/**
+ * Follows every book's market data, on a thread of its own. A quiet book looks like a dead or a slow link. So it keeps sending a probe, whose
+ * answer comes behind the data, and the books are as new as the last probe that has been answered.
+ */
 final class LiveBooks implements Runnable, MarketDataListener {
     /** A move to another front end loses nothing, and takes less than this. */
     private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** No book has this ID, so a front end refuses a subscription to it at once. */
+    private static final int PROBE = 0;
+
     private final WebSettings.Login login;
     private final Markets markets;
     private final Map<Integer, LiveBook> books = new ConcurrentHashMap<>();
-    private boolean isServed;
+    private boolean isProbing;
+    private long probeNanos;
+
+    /** A front end says so once it has had nothing new for 1.5 s. */
+    private volatile boolean isUnavailable;
+
     private volatile long servedNanos = System.nanoTime() - OUTAGE_NANOS;
     private volatile long timeline;
     private String failure;
@@ -42,10 +53,7 @@ final class LiveBooks implements Runnable, MarketDataListener {
                         network, Clock.SYSTEM, login.feeds(), login.sessionId(), login.password(), this)) {
             while (failure == null && !Thread.currentThread().isInterrupted()) {
                 timeline = feed.connectedTimeline();
-                if (isServed) {
-                    servedNanos = System.nanoTime();
-                }
-                subscribeToNewBooks(feed);
+                review(feed);
                 feed.doWork(System.nanoTime());
                 network.poll(feed.idleNanos());
             }
@@ -57,18 +65,26 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     /** Null unless it is whole and up to date. */
     LiveBook find(int instrumentId) {
-        LiveBook book = books.get(instrumentId);
-        return book != null
-                        && book.isComplete()
-                        && markets.areOf(timeline)
-                        && System.nanoTime() - servedNanos < OUTAGE_NANOS
-                ? book
-                : null;
+        return isUnavailable ? null : followed(instrumentId);
     }
 
     LiveBook of(Market market) {
-        return Optional.ofNullable(find(market.id()))
-                .orElseThrow(() -> Refusal.unavailable("market data is interrupted just now"));
+        return Optional.ofNullable(find(market.id())).orElseThrow(LiveBooks::interrupted);
+    }
+
+    /** A stream's messages bear their own times, so it may wait a little for a front end that is in trouble. */
+    LiveBook forStream(Market market) {
+        return Optional.ofNullable(followed(market.id())).orElseThrow(LiveBooks::interrupted);
+    }
+
+    private LiveBook followed(int instrumentId) {
+        LiveBook book = books.get(instrumentId);
+        boolean isRecent = System.nanoTime() - servedNanos < OUTAGE_NANOS;
+        return book != null && book.isComplete() && markets.areOf(timeline) && isRecent ? book : null;
+    }
+
+    private static Refusal interrupted() {
+        return Refusal.unavailable("market data is interrupted just now");
     }
 
     Collection<LiveBook> all() {
@@ -82,27 +98,29 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     @Override
     public void onRefused(int instrumentId, RefusalReason reason, long oldestNumber) {
-        books.remove(instrumentId);
+        if (instrumentId != PROBE) {
+            books.remove(instrumentId);
+            return;
+        }
+        isProbing = false;
+        if (!isUnavailable) {
+            servedNanos = probeNanos;
+        }
     }
 
     @Override
     public void onConnected(InetSocketAddress frontEnd) {
-        isServed = true;
+        isUnavailable = false;
     }
 
     @Override
     public void onAvailable(InetSocketAddress frontEnd) {
-        isServed = true;
+        isUnavailable = false;
     }
 
     @Override
     public void onUnavailable(InetSocketAddress frontEnd, String reason) {
-        isServed = false;
-    }
-
-    @Override
-    public void onDisconnected(InetSocketAddress frontEnd, String reason) {
-        isServed = false;
+        isUnavailable = true;
     }
 
     @Override
@@ -110,7 +128,7 @@ final class LiveBooks implements Runnable, MarketDataListener {
         failure = reason;
     }
 
-    private void subscribeToNewBooks(MarketDataClient feed) {
+    private void review(MarketDataClient feed) {
         if (System.nanoTime() - nextReviewNanos < 0) {
             return;
         }
@@ -120,6 +138,11 @@ final class LiveBooks implements Runnable, MarketDataListener {
                 books.put(market.id(), new LiveBook());
                 feed.subscribe(market.id(), BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
             }
+        }
+        if (!isProbing) {
+            isProbing = true;
+            probeNanos = System.nanoTime();
+            feed.subscribe(PROBE, BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
         }
     }
 }

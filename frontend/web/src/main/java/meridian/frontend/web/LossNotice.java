@@ -4,23 +4,45 @@ import io.vertx.core.json.JsonObject;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongPredicate;
 import meridian.client.query.VenueTimelines;
 import meridian.protocol.TimelineName;
 
 /**
- * Tells a key, once, that the venue has lost history. A web client does not say what it has heard, so every key that is older than the loss is
- * told. It is told by an error, because ccxt passes nothing else on to a program. For any thread.
+ * Tells one key of one loss of history. A web client does not say what it has heard, so every key that is older than the loss is told. It is told
+ * by an error, because ccxt passes nothing else on to a program. ccxt repeats some reads by itself, so only a refused order lets the key trade again.
+ * For any thread.
  */
 final class LossNotice {
-    /** A server that restarts has forgotten whom it has told, so this must end. */
-    private static final Duration TOLD_FOR = Duration.ofDays(7);
+    /** For this long every server tells every key, for the sake of programs that share one. Later it spares a key that has traded since. */
+    private static final Duration REPEATED_FOR = Duration.ofDays(7);
 
-    private final int sessionId;
-    private final AtomicLong toldOf = new AtomicLong(TimelineName.NONE);
+    /** A program that repeats an order after any error must not be shut out for ever. */
+    private static final int MOST_REFUSALS_OF_AN_ORDER = 5;
 
-    LossNotice(int sessionId) {
-        this.sessionId = sessionId;
+    private static final int MOST_REFUSED_ORDERS = 1_024;
+
+    /** Null if there is nothing to tell. */
+    private final VenueTimelines.Timeline resumed;
+
+    private final Map<String, Integer> refusalsByName = new HashMap<>();
+    private boolean hasToldReader;
+    private boolean hasToldStream;
+    private boolean hasToldTrader;
+
+    /** By the client's clock: when its first order was refused, or 0. */
+    private long refusedMillis;
+
+    private LossNotice(VenueTimelines.Timeline resumed) {
+        this.resumed = resumed;
+        hasToldReader = hasToldStream = hasToldTrader = resumed == null;
+    }
+
+    static LossNotice none() {
+        return new LossNotice(null);
     }
 
     /** What every answer of the REST API says, as {@code retExtInfo}. */
@@ -36,17 +58,73 @@ final class LossNotice {
         return summary;
     }
 
-    void throwIfDue(Ids ids) {
-        VenueTimelines.Timeline after = ids.timelines().newestAfterLoss().orElse(null);
-        if (after == null || toldOf.getAndSet(after.name()) == after.name()) {
+    /** The session's notice in a later timeline, which is this one unless there has been another loss. */
+    LossNotice in(VenueTimelines timelines, int sessionId, LongPredicate hasTradedFromSequence) {
+        Optional<VenueTimelines.Timeline> newest =
+                timelines.newestAfterLoss().filter(after -> timelines.wasOpenedBefore(sessionId, after));
+        if (resumed != null && newest.isPresent() && newest.get().name() == resumed.name()) {
+            return this;
+        }
+        return new LossNotice(newest.filter(
+                        after -> Instant.now().isBefore(startOf(after).plus(REPEATED_FOR))
+                                || !hasTradedFromSequence.test(after.firstSequence()))
+                .orElse(null));
+    }
+
+    /** @param isOfFills a program fetches those again once it has heard, and so shows that it has */
+    synchronized void onRead(boolean isOfFills) {
+        if (isOfFills) {
+            refusalsByName.clear();
+        }
+        if (!hasToldReader) {
+            hasToldReader = true;
+            throw refusal();
+        }
+    }
+
+    /** A program often reads its stream apart from where it trades. */
+    synchronized void onStream() {
+        if (!hasToldStream) {
+            hasToldStream = true;
+            throw refusal();
+        }
+    }
+
+    /**
+     * Refuses the first order or amendment, those that were made before that could be heard of, and copies of them all.
+     *
+     * @param name empty if it has none
+     * @param madeMillis its timestamp
+     * @param waitedMillis since it reached this server
+     */
+    synchronized void onOrder(String name, long madeMillis, long waitedMillis) {
+        if (hasToldTrader) {
             return;
         }
-        Instant resumed = Instant.EPOCH.plusNanos(after.startedNanos());
-        if (ids.timelines().wasOpenedBefore(sessionId, after) && Instant.now().isBefore(resumed.plus(TOLD_FOR))) {
-            throw Refusal.historyLost("history was lost: at " + resumed.truncatedTo(ChronoUnit.SECONDS)
-                    + " the venue went back to seq " + (after.firstSequence() - 1)
-                    + ", so later orders, fills and transfers are undone. This request has not been carried out."
-                    + " Fetch your orders, fills and balances again, and then go on");
+        if (refusedMillis == 0) {
+            refusedMillis = madeMillis + waitedMillis;
         }
+        int refusals = refusalsByName.getOrDefault(name, 0);
+        if (madeMillis > refusedMillis && (refusals == 0 || refusals >= MOST_REFUSALS_OF_AN_ORDER)) {
+            hasToldTrader = true;
+            refusalsByName.clear();
+            return;
+        }
+        if (refusals > 0 || (!name.isEmpty() && refusalsByName.size() < MOST_REFUSED_ORDERS)) {
+            refusalsByName.put(name, refusals + 1);
+        }
+        hasToldReader = true;
+        throw refusal();
+    }
+
+    private static Instant startOf(VenueTimelines.Timeline timeline) {
+        return Instant.EPOCH.plusNanos(timeline.startedNanos());
+    }
+
+    private Refusal refusal() {
+        return Refusal.historyLost("history was lost: at " + startOf(resumed).truncatedTo(ChronoUnit.SECONDS)
+                + " the venue went back to seq " + (resumed.firstSequence() - 1)
+                + ", so later orders, fills and transfers are undone. This request has not been carried out."
+                + " Fetch your orders, fills and balances again, and then go on");
     }
 }

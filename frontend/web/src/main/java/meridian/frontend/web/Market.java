@@ -1,9 +1,13 @@
 package meridian.frontend.web;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData;
+import meridian.history.read.AccountHistory;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.Side;
 
 /** A book as it was last described, and how its integers are written. */
 record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.Asset quote) {
@@ -49,6 +53,20 @@ record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.A
 
     String value(long price, long quantity) {
         return value(BigDecimal.valueOf(price).multiply(BigDecimal.valueOf(quantity)));
+    }
+
+    /**
+     * What a fill was settled at, in the units of a price times a quantity. The core keeps only the sum of these for an order, and on a fractional
+     * book they are rounded to atoms. A perpetual's fill does not report it, so there it is rounded as in matching, in the maker's favour.
+     */
+    BigDecimal valueOf(AccountHistory.Fill fill) {
+        if (isSpot()) {
+            return unitsOfValue(Math.abs(fill.proceeds()));
+        }
+        boolean makerBuys = (fill.side() == Side.Buy) == (fill.liquidity() == Liquidity.Maker);
+        return BigDecimal.valueOf(fill.price())
+                .multiply(BigDecimal.valueOf(fill.quantity()))
+                .setScale(unitsOfValue(1).scale(), makerBuys ? RoundingMode.FLOOR : RoundingMode.CEILING);
     }
 
     BigDecimal unitsOfValue(long atoms) {

@@ -1,19 +1,21 @@
 package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData;
+import meridian.history.read.AccountHistory;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.TimelineName;
@@ -63,11 +65,6 @@ final class Markets implements Runnable {
         return bySymbol.values();
     }
 
-    Stream<Market> of(String category) {
-        requireCurrent();
-        return lastKnown().stream().filter(market -> market.category().equals(category));
-    }
-
     Market find(String category, String symbol) {
         requireCurrent();
         return findAtAnyAge(category, symbol);
@@ -80,24 +77,51 @@ final class Markets implements Runnable {
         }
         Market market = bySymbol.get(symbol.toUpperCase(Locale.ROOT));
         if (market == null || !market.category().equals(category)) {
-            throw Refusal.badParameter("there is no such symbol in the category " + category);
+            throw noSuchSymbol(category);
         }
         return market;
     }
 
-    /** The books that a request is about: its symbol's, or else all of its category that have its base coin, if it names one. */
-    Set<Integer> idsFor(Query request) {
+    private static Refusal noSuchSymbol(String category) {
+        return Refusal.badParameter("there is no such symbol in the category " + category);
+    }
+
+    /** The books of a request's category that have its symbol and its base coin, if it names those. Delisted books are among them. */
+    List<Market> chosenBy(Query request) {
         String category = request.category();
-        if (request.has("symbol")) {
-            return Set.of(findAtAnyAge(category, request.text("symbol")).id());
+        String symbol = request.text("symbol", "");
+        String baseCoin = request.text("baseCoin", "");
+        if (category.equals("linear") || category.equals("inverse")) {
+            allowSettleCoin(request);
         }
-        return reference().instruments().stream()
+        List<Market> named = reference().instruments().stream()
                 .map(listing -> withId(listing.id()))
                 .filter(market -> market.category().equals(category))
-                .filter(market ->
-                        !request.has("baseCoin") || market.baseCoin().equalsIgnoreCase(request.text("baseCoin")))
-                .map(Market::id)
-                .collect(Collectors.toSet());
+                .filter(market -> symbol.isEmpty() || market.symbol().equalsIgnoreCase(symbol))
+                .toList();
+        if (named.isEmpty() && !symbol.isEmpty()) {
+            requireCurrent();
+            throw noSuchSymbol(category);
+        }
+        return named.stream()
+                .filter(market -> baseCoin.isEmpty() || market.baseCoin().equalsIgnoreCase(baseCoin))
+                .toList();
+    }
+
+    /** Every perpetual settles in the margin asset. ccxt sends USDT unasked, when a program wants them all. */
+    private void allowSettleCoin(Query request) {
+        if (request.has("settleCoin")) {
+            String coin = asset(AccountDocuments.MARGIN_ASSET).symbol();
+            request.allow("settleCoin", coin, coin.toLowerCase(Locale.ROOT), "USDT");
+        }
+    }
+
+    Set<Integer> idsFor(Query request) {
+        return chosenBy(request).stream().map(Market::id).collect(Collectors.toSet());
+    }
+
+    BigDecimal valueOf(AccountHistory.Fill fill) {
+        return withId(fill.instrumentId()).valueOf(fill);
     }
 
     boolean has(int instrumentId) {
@@ -164,7 +188,7 @@ final class Markets implements Runnable {
         return System.nanoTime() - refreshedNanos < STALE_NANOS;
     }
 
-    private void requireCurrent() {
+    void requireCurrent() {
         if (!isCurrent()) {
             throw Refusal.unavailable("the venue does not answer just now");
         }

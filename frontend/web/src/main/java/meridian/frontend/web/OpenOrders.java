@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import meridian.client.AccountFollower;
 import meridian.client.Response;
 import meridian.client.query.OwnOrder;
+import meridian.history.read.AccountHistory;
 import meridian.history.read.OrderState;
 import meridian.protocol.Envelope;
 import meridian.protocol.Quotes;
@@ -21,13 +22,13 @@ final class OpenOrders {
     /** @param sequence that of the last record that a report has reflected */
     private record Open(OrderState state, long sequence) {}
 
-    private final long listedThrough;
+    private final Markets markets;
     private final Map<OrderState.Id, Open> orders = new HashMap<>();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
-    /** The responses must begin no later than the first of the reports, and the record be no earlier than the last. */
-    OpenOrders(List<OwnOrder> reports, long listedThrough, Markets markets) {
-        this.listedThrough = listedThrough;
+    /** The responses must begin no later than the first of the reports. */
+    OpenOrders(List<OwnOrder> reports, Markets markets) {
+        this.markets = markets;
         for (OwnOrder report : reports) {
             if (!Quotes.isQuote(report.orderRef())) { // A quote changes without a response.
                 OrderState order = AccountDocuments.state(report, markets.withId(report.instrumentId()), 0);
@@ -36,9 +37,21 @@ final class OpenOrders {
         }
     }
 
-    /** After this record it knows every order. */
-    long listedThrough() {
-        return listedThrough;
+    static AccountHistory.Fill execution(int sessionId, Response.OrderFilled fill, String tag) {
+        return new AccountHistory.Fill(
+                fill.sequence(),
+                fill.timeNanos(),
+                fill.executionId(),
+                new OrderState.Id(sessionId, fill.orderRef()),
+                tag,
+                fill.instrumentId(),
+                fill.side(),
+                fill.liquidity(),
+                fill.price(),
+                fill.quantity(),
+                fill.openQuantity(),
+                fill.fee(),
+                fill.proceeds());
     }
 
     /** Returns the order that it has changed, or null. */
@@ -50,10 +63,8 @@ final class OpenOrders {
             orders.put(order.id(), new Open(order, 0));
             return order;
         } else if (response instanceof Response.OrderFilled fill) {
-            return change(
-                    sent,
-                    fill.orderRef(),
-                    order -> order.onFilled(timeNanos, fill.price(), fill.quantity(), fill.fee()));
+            AccountHistory.Fill execution = execution(sent.sessionId(), fill, "");
+            return change(sent, fill.orderRef(), order -> order.onFilled(execution, markets.valueOf(execution)));
         } else if (response instanceof Response.OrderCancelled cancel) {
             return change(sent, cancel.orderRef(), order -> order.onCancelled(timeNanos, cancel.reason()));
         } else if (response instanceof Response.OrderTriggered stop) {

@@ -1,7 +1,10 @@
 package meridian.frontend.web;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import meridian.client.query.OwnOrder;
+import meridian.client.query.QueryClient;
 import meridian.protocol.sbe.OrderStatus;
 
 /** Whether a request is about orders without a trigger, about stops, or about both. */
@@ -16,8 +19,14 @@ record OrderFilter(boolean plain, boolean stops) {
         return request.choice("orderFilter", NAMED, ALL);
     }
 
+    List<OwnOrder> openOrders(QueryClient venue, Set<Integer> bookIds) {
+        return venue.openOrders(0, bookIds.size() == 1 ? bookIds.iterator().next() : 0).stream()
+                .filter(order -> bookIds.contains(order.instrumentId()) && admits(order))
+                .toList();
+    }
+
     /** A stop that has been released is an order like any other. */
-    boolean admits(OwnOrder order) {
+    private boolean admits(OwnOrder order) {
         return order.status() == OrderStatus.Waiting ? stops : plain;
     }
 }

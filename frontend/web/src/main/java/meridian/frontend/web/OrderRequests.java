@@ -1,8 +1,8 @@
 package meridian.frontend.web;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -13,7 +13,9 @@ import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.OnceEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
@@ -26,7 +28,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * The API's requests about orders as the venue's. A field that would not be honoured is refused. That also keeps a body that was signed for
+ * The API's requests about orders as the venue's. A field is read only if it is honoured, and is otherwise refused. That also keeps a body that was signed for
  * one path from being taken at another, since the signature does not cover the path.
  */
 final class OrderRequests {
@@ -36,17 +38,8 @@ final class OrderRequests {
     private static final int TAG_CHARS = 36;
     private static final Pattern LINK_ID = Pattern.compile("[!-}][!-~]{0,35}");
 
-    private static final Set<String> CREATE_FIELDS =
-            fields("side orderType qty price timeInForce orderLinkId reduceOnly marketUnit smpType"
-                    + " triggerPrice triggerDirection triggerBy orderFilter positionIdx isLeverage closeOnTrigger");
-
-    // The second half of each is what ccxt passes on beside the fields that it has made of it.
-    private static final Set<String> AMEND_FIELDS = fields("orderId orderLinkId qty price triggerPrice triggerBy"
-            + " clientOrderId stopPrice stopLossPrice takeProfitPrice trigger stop triggerDirection");
-    private static final Set<String> CANCEL_FIELDS =
-            fields("orderId orderLinkId orderFilter" + " clientOrderId trigger stop");
-
-    static final Set<String> CANCEL_ALL_FIELDS = fields("baseCoin settleCoin orderFilter");
+    /** A sound server is well within this, and a key that is shut out for so long has hardly noticed. */
+    private static final long MOST_AHEAD_OF_VENUE_MILLIS = 5_000;
 
     private static final Map<String, Side> SIDES = Map.of("Buy", Side.Buy, "Sell", Side.Sell);
     private static final Map<String, OrderType> TYPES = Map.of("Limit", OrderType.Limit, "Market", OrderType.Market);
@@ -71,7 +64,6 @@ final class OrderRequests {
     private static final Map<String, Boolean> FLAGS = Map.of("true", true, "false", false);
     private static final Map<String, Boolean> IS_RISING = Map.of("1", true, "2", false);
     private static final Map<String, Boolean> IS_QUOTE = Map.of("quoteCoin", true, "baseCoin", false);
-    private static final Map<String, Boolean> OFF = Map.of("0", false, "false", false);
 
     private OrderRequests() {}
 
@@ -85,15 +77,18 @@ final class OrderRequests {
 
     /** @param lastPrice tells which way the price must go to reach a trigger, if the order does not */
     static UnsafeBuffer create(Query order, Market market, String tag, LongSupplier lastPrice) {
-        order.allowOnly(CREATE_FIELDS);
-        Stream.of("positionIdx", "isLeverage", "closeOnTrigger").forEach(name -> order.choice(name, OFF, false));
+        Stream.of("positionIdx", "isLeverage", "closeOnTrigger").forEach(name -> order.allow(name, "0", "false"));
         Side side = order.choice("side", SIDES);
         boolean isMarket = order.choice("orderType", TYPES) == OrderType.Market;
         TimeInForce life = order.choice("timeInForce", TIMES_IN_FORCE, TimeInForce.GoodTillCancel);
-        boolean byAmount = isMarket && market.isSpot() && order.choice("marketUnit", IS_QUOTE, side == Side.Buy);
+        boolean isSpotMarketBuy = isMarket && market.isSpot() && side == Side.Buy;
+        boolean byAmount = order.choice("marketUnit", IS_QUOTE, isSpotMarketBuy);
         long triggerPrice = price(order, "triggerPrice", market);
-        if (byAmount && (side == Side.Sell || triggerPrice != 0)) {
-            throw Refusal.badParameter("marketUnit must be baseCoin for a sale and for a stop");
+        if (byAmount && (!isSpotMarketBuy || triggerPrice != 0)) {
+            throw Refusal.badParameter("marketUnit must be baseCoin, except for a market buy on spot that is no stop");
+        }
+        if (isMarket) {
+            order.allow("price", "0");
         }
         // ccxt marks a stop-loss as reduce-only on spot too, where there is no position.
         boolean reduces = order.choice("reduceOnly", FLAGS, false) && !(market.isSpot() && triggerPrice != 0);
@@ -110,6 +105,7 @@ final class OrderRequests {
                     .quoteAmount(byAmount ? order.units("qty", market.quote().decimals()) : 0)
                     .tag(tag);
             if (triggerPrice != 0) {
+                order.allow("orderFilter", "StopOrder", "tpslOrder");
                 // A wrong guess does no harm, since the venue rejects a stop that would trigger at once.
                 boolean rises = (market.isSpot() && !order.has("triggerDirection"))
                         ? triggerPrice > lastPrice.getAsLong()
@@ -124,7 +120,15 @@ final class OrderRequests {
     }
 
     static UnsafeBuffer amend(Query change, Market market, OrderName order) {
-        change.allowOnly(AMEND_FIELDS);
+        allowHintsOfAStop(change);
+        if (change.has("triggerPrice")) {
+            // ccxt sends this for any stop, and also passes on the parameter of which it has made the trigger.
+            change.allow("triggerBy", "LastPrice");
+            Stream.of("stopPrice", "stopLossPrice", "takeProfitPrice")
+                    .filter(change::has)
+                    .findFirst()
+                    .ifPresent(change::text);
+        }
         if (Stream.of("qty", "price", "triggerPrice").noneMatch(change::has)) {
             throw Refusal.badParameter("give qty, price or triggerPrice");
         }
@@ -143,7 +147,8 @@ final class OrderRequests {
     }
 
     static UnsafeBuffer cancel(Query cancel, Market market, OrderName order) {
-        cancel.allowOnly(CANCEL_FIELDS);
+        allowHintsOfAStop(cancel);
+        cancel.allow("orderFilter", "Order", "StopOrder", "tpslOrder");
         return cancel(market.id(), order);
     }
 
@@ -172,15 +177,39 @@ final class OrderRequests {
         return once;
     }
 
-    /** Empty if the request names no order. */
-    static Optional<OrderName> name(Query request, Ids ids) {
-        if (request.has("orderId")) {
-            return Optional.of(ids.orderNamed(request.text("orderId")));
+    /**
+     * The venue comes to refuse all of a key's signatures up to the newest that it has forgotten. So one from the future, which only a wrong
+     * clock lets in, would shut the key out at every server. A cancel must always go through, and is given an earlier time instead.
+     *
+     * @return whether the request may be sent
+     */
+    static boolean fitToVenueTime(UnsafeBuffer request, long venueNanos) {
+        long latestMillis = Documents.millis(venueNanos) + MOST_AHEAD_OF_VENUE_MILLIS;
+        if (Envelope.templateId(request, 0) != OnceDecoder.TEMPLATE_ID
+                || new OnceDecoder()
+                                .wrapAndApplyHeader(request, 0, new MessageHeaderDecoder())
+                                .madeAt()
+                        <= latestMillis) {
+            return true;
         }
-        return Stream.of("orderLinkId", "clientOrderId")
+        new OnceEncoder().wrap(request, Envelope.HEADER_BYTES).madeAt(latestMillis);
+        return !Envelope.isSheddable(request, 0, request.capacity());
+    }
+
+    /** Empty if the request names no order. As at Bybit, an {@code orderId} goes before an {@code orderLinkId}. */
+    static Optional<OrderName> name(Query request, Ids ids) {
+        List<OrderName> tags = Stream.of("orderLinkId", "clientOrderId")
                 .filter(request::has)
-                .findFirst()
-                .map(field -> OrderName.tag(linkId(request, field)));
+                .map(field -> OrderName.tag(linkId(request, field)))
+                .toList();
+        return request.has("orderId")
+                ? Optional.of(ids.orderNamed(request.text("orderId")))
+                : tags.stream().findFirst();
+    }
+
+    /** Bybit must be told that a named order is a stop. Here its name is enough. */
+    private static void allowHintsOfAStop(Query request) {
+        Stream.of("trigger", "stop").forEach(hint -> request.allow(hint, "true", "false"));
     }
 
     private static String linkId(Query request, String field) {
@@ -195,10 +224,6 @@ final class OrderRequests {
     /** 0 if it is not given. */
     private static long price(Query request, String field, Market market) {
         return request.has(field) ? request.units(field, market.listing().priceDecimals()) : 0;
-    }
-
-    private static Set<String> fields(String names) {
-        return Set.of(("category symbol " + names).split(" ", -1));
     }
 
     private static <E extends MessageEncoderFlyweight> UnsafeBuffer encode(E encoder, Consumer<E> fields) {

@@ -30,7 +30,11 @@ record PrivateApi(
         return trading.carryOut(
                 path.substring(ORDER_PATH.length()),
                 new Trading.Instruction(
-                        signed.key(), Query.of(JsonText.object(body)), Optional.of(signed), receivedNanos));
+                        signed.key(),
+                        new Query(JsonText.object(body)),
+                        Optional.of(signed),
+                        signed.timestampMillis(),
+                        receivedNanos));
     }
 
     /** Empty if the path is no private one. */
@@ -38,7 +42,7 @@ record PrivateApi(
         return accounts.at(request.path()).map(endpoint -> {
             byte[] signedQuery = Objects.toString(request.query(), "").getBytes(StandardCharsets.ISO_8859_1);
             Key key = keyring.verify(request.headers(), signedQuery).key();
-            return queries.ask(key, venue -> endpoint.answer(key, query, venue));
+            return endpoint.answer(key, query);
         });
     }
 }

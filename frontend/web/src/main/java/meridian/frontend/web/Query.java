@@ -1,16 +1,18 @@
 package meridian.frontend.web;
 
-import io.vertx.core.MultiMap;
-import io.vertx.core.json.JsonObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import meridian.client.Decimals;
 
-/** A request's parameters. Each accessor refuses a wrong one by saying what would be right. */
-record Query(MultiMap parameters) {
+/**
+ * A request's parameters. Each accessor refuses a wrong one by saying what would be right. It notes which values have been read, so that a parameter
+ * on which no code acts can be refused. For one thread at a time.
+ */
+final class Query {
     /** In the year 2100, so that a thousand months later is still in range of nanoseconds. */
     private static final long LATEST_MILLIS = 4_102_444_800_000L;
 
@@ -19,36 +21,67 @@ record Query(MultiMap parameters) {
     private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,18}");
     private static final Pattern DECIMAL = Pattern.compile("[0-9.]{1,40}([eE][-+]?[0-9]{1,2})?");
 
-    /** @param fields as {@link JsonText} reads them */
-    static Query of(JsonObject fields) {
-        MultiMap parameters = MultiMap.caseInsensitiveMultiMap();
-        fields.getMap().forEach((name, value) -> {
-            if (value instanceof String text) {
-                parameters.add(name, text);
-            } else if (value != null) {
-                throw Refusal.badParameter(name + " must be a string, a number or a flag");
+    private final Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> unread = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> ambiguous = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+    /** A blank value counts as none. */
+    Query(Iterable<? extends Map.Entry<String, ?>> parameters) {
+        for (Map.Entry<String, ?> parameter : parameters) {
+            if (parameter.getValue() instanceof String text) {
+                add(parameter.getKey(), text.strip());
+            } else if (parameter.getValue() != null) {
+                throw Refusal.badParameter(parameter.getKey() + " must be a string, a number or a flag");
             }
-        });
-        return new Query(parameters);
+        }
     }
 
-    void allowOnly(Set<String> names) {
-        parameters.forEach((name, value) -> {
-            if (!names.contains(name) && !value.isBlank()) {
-                throw Refusal.badParameter("this venue does not take " + name + " in this request");
+    private void add(String name, String value) {
+        if (!value.isEmpty()) {
+            unread.add(name);
+            if (!values.computeIfAbsent(name, first -> value).equals(value)) {
+                ambiguous.add(name);
             }
-        });
+        }
     }
 
+    /** To be called before the request has any effect, and before it is answered. */
+    void refuseUnread() {
+        if (!unread.isEmpty()) {
+            throw Refusal.badParameter("this venue does not take " + String.join(" or ", unread) + " in this request");
+        }
+    }
+
+    /** For a parameter that may only say what is so anyway. */
+    void allow(String name, String... meaningless) {
+        if (has(name) && !List.of(meaningless).contains(text(name))) {
+            throw Refusal.badParameter(name + " must be " + String.join(" or ", meaningless) + " here, or be left out");
+        }
+    }
+
+    /** That does not count as reading it. */
     boolean has(String name) {
-        return parameters.contains(name) && !parameters.get(name).isBlank();
+        return values.containsKey(name);
     }
 
     String text(String name) {
-        if (!has(name)) {
-            throw Refusal.badParameter(name + " is missing");
+        if (!has(name) || ambiguous.contains(name)) {
+            throw Refusal.badParameter(name + (has(name) ? " is given twice" : " is missing"));
         }
-        return parameters.get(name).strip();
+        unread.remove(name);
+        return values.get(name);
+    }
+
+    String text(String name, String otherwise) {
+        return has(name) ? text(name) : otherwise;
+    }
+
+    /** For a list that has no pages. It passes with any limit that it fits, and with the one that ccxt sends unasked. */
+    <T> List<T> whole(List<T> list, int ccxtsLimit) {
+        if (limit(ccxtsLimit, ccxtsLimit) < Math.min(list.size(), ccxtsLimit)) {
+            throw Refusal.badParameter("this list has no pages, so leave limit out");
+        }
+        return list;
     }
 
     String category() {

@@ -1,7 +1,10 @@
 package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,6 +14,8 @@ final class Refusal extends RuntimeException {
     static final int NO_CODE = 0;
 
     static final int TOO_MANY = 10_006;
+
+    static final int UNKNOWN_KEY = 10_003;
 
     private static final int UNKNOWN_OUTCOME = 170_007;
     private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
@@ -47,7 +52,7 @@ final class Refusal extends RuntimeException {
     }
 
     static Refusal unknownKey(String reason) {
-        return new Refusal(401, 10_003, reason);
+        return new Refusal(401, UNKNOWN_KEY, reason);
     }
 
     static Refusal revokedKey() {
@@ -62,7 +67,7 @@ final class Refusal extends RuntimeException {
         return new Refusal(200, retCode, reason);
     }
 
-    /** ccxt gives this code as a plain {@code ExchangeError}, which no program takes for one that passes. */
+    /** ccxt gives this code as a plain {@code ExchangeError}, and repeats the request by itself only while it is paging. */
     static Refusal historyLost(String reason) {
         return new Refusal(200, 10_016, reason);
     }
@@ -87,6 +92,13 @@ final class Refusal extends RuntimeException {
         }
         LOG.error("a request has failed", failure);
         return new Refusal(500, UNKNOWN_OUTCOME, "the server has failed, and the outcome is not known");
+    }
+
+    /** Returns the answer, and fails it if it has not come by then. */
+    static <T> CompletableFuture<T> after(long nanos, CompletableFuture<T> answer, Supplier<Refusal> refusal) {
+        CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run)
+                .execute(() -> answer.completeExceptionally(refusal.get()));
+        return answer;
     }
 
     Refusal with(JsonObject details) {

@@ -7,6 +7,7 @@ import meridian.client.Response;
 /** The venue's rejections under the API's codes. */
 final class Rejections {
     private static final int DUPLICATE = 110_072;
+    private static final int OTHER = 170_210;
 
     private Rejections() {}
 
@@ -18,6 +19,13 @@ final class Rejections {
         return Refusal.rejected(
                 110_001,
                 "this orderId is not of the venue's history; if the venue gave it to you, history was lost and the order with it");
+    }
+
+    static Refusal ordersRemainOn(String symbols) {
+        return Refusal.rejected(
+                OTHER,
+                "orders are still open on " + symbols
+                        + ", since a halted or uncrossing book takes no cancels; all others have been cancelled");
     }
 
     /** Those that come before the venue looks at the tag say nothing about an earlier copy, so none of them reads as a wrong order. */
@@ -41,7 +49,7 @@ final class Rejections {
             case TooManyStops -> Refusal.rejected(110_009, text);
             case WouldTrigger -> Refusal.rejected(110_092, text);
             case NotionalTooSmall -> Refusal.rejected(110_094, text);
-            default -> Refusal.rejected(170_210, text);
+            default -> Refusal.rejected(OTHER, text);
         };
     }
 

@@ -70,7 +70,7 @@ final class Streams {
                 throw Refusal.unavailable("the symbol has been listed again");
             }
             String news = topic.news();
-            if (!venue.books().of(topic.market).equals(topic.book)) {
+            if (!venue.books().forStream(topic.market).equals(topic.book)) {
                 throw Refusal.unavailable("market data has had a gap");
             }
             if (news != null) {

@@ -47,7 +47,7 @@ final class Tickers implements Runnable {
                                         past.candles(fromNanos, Long.MAX_VALUE, minute -> fromNanos)
                                                 .values(),
                                         past.lastTrades(1),
-                                        past.fundings(0, Long.MAX_VALUE, 1))));
+                                        past.fundings(0, Long.MAX_VALUE, 1, false))));
             }
         } catch (Refusal unavailable) {
             days.clear();

@@ -36,7 +36,7 @@ abstract class Topic {
                     "a topic is publicTrade.SYMBOL, tickers.SYMBOL, or orderbook.DEPTH.SYMBOL with a depth of 1, 50, 200 or 1000");
         }
         Market market = venue.markets().find(category, parts.group(3));
-        LiveBook book = venue.books().of(market);
+        LiveBook book = venue.books().forStream(market);
         return switch (parts.group(1)) {
             case "publicTrade" -> new Trades(name, market, book, venue.markets());
             case "tickers" -> new Ticker(name, market, book, venue);

@@ -15,9 +15,12 @@ import java.util.concurrent.CompletableFuture;
 final class TradeConversation extends Conversation {
     private static final int MOST_UNSENT_BYTES = 4 << 20;
     private static final String ORDER = "order.";
+    private static final long REVIEW_MILLIS = 5_000;
 
     private final PrivateApi api;
     private final Context context = Vertx.currentContext();
+
+    private final long reviewTimer;
 
     /** Null until it has signed. */
     private Key key;
@@ -28,6 +31,7 @@ final class TradeConversation extends Conversation {
     TradeConversation(ServerWebSocket socket, Caller caller, PrivateApi api) {
         super(socket, caller, MOST_UNSENT_BYTES);
         this.api = api;
+        reviewTimer = context.owner().setPeriodic(REVIEW_MILLIS, timer -> closeIfRevoked());
     }
 
     @Override
@@ -65,7 +69,17 @@ final class TradeConversation extends Conversation {
     }
 
     @Override
-    void onClosed() {}
+    void onClosed() {
+        context.owner().cancelTimer(reviewTimer);
+    }
+
+    /** The venue refuses a revoked key's orders by itself, so this can take its time. A revocation would have ended the key's login. */
+    private void closeIfRevoked() {
+        if (key != null && !key.isLoggedIn()) {
+            Future.fromCompletionStage(api.queries().refuseIfRevoked(key), context)
+                    .onFailure(revoked -> close(Refusal.of(revoked).getMessage()));
+        }
+    }
 
     private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
         if (ids.isComplete()) {
@@ -80,7 +94,10 @@ final class TradeConversation extends Conversation {
         long receivedNanos = System.nanoTime();
         switch (operation) {
             case "ping" -> {}
-            case "auth" -> key = api.keyring().verify(request);
+            case "auth" -> {
+                key = api.keyring().verify(request);
+                return api.queries().refuseIfRevoked(key).thenApply(valid -> new JsonObject());
+            }
             case "order.create", "order.amend", "order.cancel" -> {
                 if (key == null) {
                     throw Refusal.unknownKey("send auth first");
@@ -91,10 +108,10 @@ final class TradeConversation extends Conversation {
                         || !(args.getValue(0) instanceof JsonObject fields)) {
                     throw Refusal.badParameter("a request has a header, and args with one object");
                 }
-                Keyring.requireFresh(Query.of(header));
+                long madeMillis = Keyring.requireFresh(new Query(header));
                 return inTurn(
                         operation.substring(ORDER.length()),
-                        new Trading.Instruction(key, Query.of(fields), Optional.empty(), receivedNanos));
+                        new Trading.Instruction(key, new Query(fields), Optional.empty(), madeMillis, receivedNanos));
             }
             default -> throw Refusal.badParameter("op must be auth, order.create, order.amend, order.cancel or ping");
         }

@@ -47,12 +47,12 @@ public final class Web implements AutoCloseable {
 
     private PrivateApi privateApi(WebSettings settings, Markets markets, LiveBooks books, HistoryAccess history) {
         List<InetSocketAddress> gateways = settings.venue().orders();
-        KeyQueries queries = new KeyQueries(settings.venue(), markets, keyThreads);
+        KeyQueries queries = new KeyQueries(settings.venue(), markets, history, keyThreads);
         AcceptanceTimes accepted = new AcceptanceTimes();
         return new PrivateApi(
                 new Keyring(settings),
                 new Trading(markets, books, new KeySessions(orderThread, gateways), queries, accepted),
-                new AccountEndpoints(markets, books, history, accepted),
+                new AccountEndpoints(markets, books, queries, history, accepted, keyThreads),
                 queries,
                 new AccountStreams(new AccountStream.Sources(streamThread, gateways, queries, markets, books)));
     }

@@ -140,11 +140,15 @@ final class WebServer extends VerticleBase {
             return;
         }
         Query query = queryOf(request);
-        answerLater(request, caller, api.get(request, query).orElseGet(() -> {
+        CompletableFuture<JsonObject> answer = api.get(request, query).orElseGet(() -> {
             Endpoints.Endpoint endpoint = endpoints.at(request.path());
             return endpoint.blocks()
                     ? caller.askHistory(() -> endpoint.answer().apply(query), historyThreads)
                     : CompletableFuture.completedFuture(endpoint.answer().apply(query));
+        });
+        answerLater(request, caller, answer.thenApply(result -> {
+            query.refuseUnread();
+            return result;
         }));
     }
 

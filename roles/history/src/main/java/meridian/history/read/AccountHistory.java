@@ -1,5 +1,6 @@
 package meridian.history.read;
 
+import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import meridian.history.sql.Sql;
 import meridian.protocol.sbe.CancelReason;
@@ -21,10 +23,19 @@ import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TriggerKind;
 import meridian.protocol.sbe.TriggerSource;
 
-/** One account's orders, fills and ledger, a page at a time and in the venue's integers. Every statement names the account. */
-public record AccountHistory(Sql sql, int accountId) {
+/**
+ * One account's orders, fills and ledger, a page at a time and in the venue's integers. Every statement names the account.
+ *
+ * @param valuation what a fill adds to its order's value. Rounding that takes the book's decimals, which a web server may not read here
+ */
+public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> valuation) {
     private static final int LARGEST_SLICE = 8_192;
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Its orders' values are not rounded. */
+    public AccountHistory(Sql sql, int accountId) {
+        this(sql, accountId, fill -> BigDecimal.valueOf(fill.price()).multiply(BigDecimal.valueOf(fill.quantity())));
+    }
 
     @FunctionalInterface
     private interface Period<T> {
@@ -41,8 +52,22 @@ public record AccountHistory(Sql sql, int accountId) {
         }
     }
 
-    /** Which ended orders are wanted: by how they ended, and by whether they began with a trigger. */
-    public record Endings(boolean filled, boolean cancelled, boolean plain, boolean stops) {}
+    /** Which ended orders are wanted: by how they ended, by whether they began with a trigger, and by when they were placed. */
+    public record Endings(
+            boolean filled,
+            boolean cancelled,
+            boolean plain,
+            boolean stops,
+            long placedFromNanos,
+            long placedThroughNanos) {
+        public Endings(boolean filled, boolean cancelled, boolean plain, boolean stops) {
+            this(filled, cancelled, plain, stops, 0, Long.MAX_VALUE);
+        }
+
+        public Endings placedWithin(long fromNanos, long throughNanos) {
+            return new Endings(filled, cancelled, plain, stops, fromNanos, throughNanos);
+        }
+    }
 
     /** @param order both numbers are 0 if the venue made it */
     public record Fill(
@@ -57,7 +82,8 @@ public record AccountHistory(Sql sql, int accountId) {
             long price,
             long quantity,
             long openQuantity,
-            long fee) {}
+            long fee,
+            long proceeds) {}
 
     /** Instrument and execution are 0 for a transfer. */
     public record Entry(
@@ -65,6 +91,7 @@ public record AccountHistory(Sql sql, int accountId) {
 
     /** By the time at which they ended. An order whose acceptance the history lacks is left out. */
     public List<OrderState> endedOrders(Books books, Endings wanted, Page page) throws SQLException {
+        long startNanos = System.nanoTime();
         String ended = """
                 select * from (
                     select time_nanos, session_id, order_ref from fills
@@ -75,7 +102,8 @@ public record AccountHistory(Sql sql, int accountId) {
                 where (
                     select count(*) from order_events a
                     where a.account_id = ? and a.session_id = e.session_id and a.order_ref = e.order_ref
-                        and a.event = 'Accepted' and a.%1$s and case when a.trigger_kind is null then ? else ? end) > 0
+                        and a.event = 'Accepted' and a.%1$s and a.time_nanos between ? and ?
+                        and case when a.trigger_kind is null then ? else ? end) > 0
                 order by 1 desc, 2 desc, 3 desc""".formatted(books.condition());
         List<OrderState.Id> ids = inSlices(
                 page,
@@ -91,10 +119,13 @@ public record AccountHistory(Sql sql, int accountId) {
                         from,
                         through,
                         accountId,
+                        wanted.placedFromNanos(),
+                        wanted.placedThroughNanos(),
                         wanted.plain(),
                         wanted.stops()));
         List<OrderState> orders = new ArrayList<>();
         for (OrderState.Id id : ids) {
+            requireTimeLeft(startNanos);
             orders.add(order(id).orElseThrow());
         }
         return orders;
@@ -128,26 +159,29 @@ public record AccountHistory(Sql sql, int accountId) {
 
     /** 0 if the history lacks it. */
     public long acceptedNanos(OrderState.Id id) throws SQLException {
-        return sql
-                .list(
-                        "select time_nanos from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
-                        row -> row.getLong(1),
-                        accountId,
-                        id.sessionId(),
-                        id.orderRef())
-                .stream()
-                .findFirst()
-                .orElse(0L);
+        return numberOrZero(
+                "select time_nanos from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
+                accountId,
+                id.sessionId(),
+                id.orderRef());
     }
 
-    public Optional<OrderState.Id> newestWithTag(String tag) throws SQLException {
-        return sql
-                .list(
-                        "select session_id, order_ref from order_events where account_id = ? and tag = ? order by sequence desc limit 1",
-                        AccountHistory::orderId,
-                        accountId,
-                        tag)
-                .stream()
+    /** The number of the record that accepted the session's newest order, or 0. */
+    public long newestAcceptance(int sessionId) throws SQLException {
+        return numberOrZero(
+                "select sequence from order_events where account_id = ? and session_id = ? and event = 'Accepted' order by order_ref desc limit 1",
+                accountId,
+                sessionId);
+    }
+
+    public Optional<OrderState.Id> newestWithTag(String tag, Books books) throws SQLException {
+        return sql.list("""
+                select session_id, order_ref from order_events t
+                where account_id = ? and tag = ? and (
+                    select count(*) from order_events a
+                    where a.account_id = t.account_id and a.session_id = t.session_id and a.order_ref = t.order_ref
+                        and a.event = 'Accepted' and a.%s) > 0
+                order by sequence desc limit 1""".formatted(books.condition()), AccountHistory::orderId, accountId, tag).stream()
                 .findFirst();
     }
 
@@ -170,19 +204,7 @@ public record AccountHistory(Sql sql, int accountId) {
                 from fills f
                 where account_id = ? and time_nanos between ? and ? and %s and (? or (session_id = ? and order_ref = ?))
                 order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(books.condition()),
-                row -> new Fill(
-                        row.getLong("sequence"),
-                        row.getLong("time_nanos"),
-                        row.getLong("execution_id"),
-                        orderId(row),
-                        Objects.toString(row.getString("tag"), ""),
-                        row.getInt("instrument_id"),
-                        Side.valueOf(row.getString("side")),
-                        Liquidity.valueOf(row.getString("liquidity")),
-                        row.getLong("price"),
-                        row.getLong("quantity"),
-                        row.getLong("open_quantity"),
-                        row.getLong("fee")),
+                row -> fill(row, Objects.toString(row.getString("tag"), "")),
                 accountId,
                 page.fromNanos(),
                 page.throughNanos(),
@@ -237,9 +259,7 @@ public record AccountHistory(Sql sql, int accountId) {
         for (int size = page.limit();
                 rows.size() < page.skipped() + page.limit() && through >= page.fromNanos();
                 size = Math.min(2 * size, LARGEST_SLICE)) {
-            if (System.nanoTime() - startNanos > LONGEST_SEARCH_NANOS) {
-                throw new SQLTimeoutException("the search has taken too long");
-            }
+            requireTimeLeft(startNanos);
             long from = Math.max(
                     page.fromNanos(),
                     Math.max(
@@ -255,17 +275,24 @@ public record AccountHistory(Sql sql, int accountId) {
         return rows.stream().skip(page.skipped()).limit(page.limit()).toList();
     }
 
+    private static void requireTimeLeft(long startNanos) throws SQLTimeoutException {
+        if (System.nanoTime() - startNanos > LONGEST_SEARCH_NANOS) {
+            throw new SQLTimeoutException("the search has taken too long");
+        }
+    }
+
     /** That of the account's row which has so many between it and the given time, or 0. */
     private long timeOfRow(String rowsWhere, long throughNanos, int newerRows) throws SQLException {
-        return sql
-                .list(
-                        "select time_nanos from " + rowsWhere
-                                + " account_id = ? and time_nanos <= ? order by time_nanos desc limit 1 offset ?",
-                        row -> row.getLong(1),
-                        accountId,
-                        throughNanos,
-                        newerRows)
-                .stream()
+        return numberOrZero(
+                "select time_nanos from " + rowsWhere
+                        + " account_id = ? and time_nanos <= ? order by time_nanos desc limit 1 offset ?",
+                accountId,
+                throughNanos,
+                newerRows);
+    }
+
+    private long numberOrZero(String select, Object... values) throws SQLException {
+        return sql.list(select, row -> row.getLong(1), values).stream()
                 .findFirst()
                 .orElse(0L);
     }
@@ -290,13 +317,33 @@ public record AccountHistory(Sql sql, int accountId) {
                         .findFirst()
                         .orElse(Long.MAX_VALUE);
         sql.forEach(
-                "select max(time_nanos), price, sum(quantity), sum(fee)" + ofOrder + " group by price",
-                row -> order.onFilled(row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4)),
+                "select *" + ofOrder,
+                row -> {
+                    Fill fill = fill(row, "");
+                    order.onFilled(fill, valuation.apply(fill));
+                },
                 accountId,
                 order.acceptedNanos(),
                 endNanos,
                 id.sessionId(),
                 id.orderRef());
+    }
+
+    private static Fill fill(ResultSet row, String tag) throws SQLException {
+        return new Fill(
+                row.getLong("sequence"),
+                row.getLong("time_nanos"),
+                row.getLong("execution_id"),
+                orderId(row),
+                tag,
+                row.getInt("instrument_id"),
+                Side.valueOf(row.getString("side")),
+                Liquidity.valueOf(row.getString("liquidity")),
+                row.getLong("price"),
+                row.getLong("quantity"),
+                row.getLong("open_quantity"),
+                row.getLong("fee"),
+                row.getLong("proceeds"));
     }
 
     private static OrderState accepted(OrderState.Id id, ResultSet row) throws SQLException {

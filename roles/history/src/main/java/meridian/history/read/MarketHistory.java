@@ -43,10 +43,11 @@ public record MarketHistory(Sql sql, int instrumentId) {
                 limit);
     }
 
-    /** Newest first. */
-    public List<Funding> fundings(long fromNanos, long beforeNanos, int limit) throws SQLException {
+    public List<Funding> fundings(long fromNanos, long beforeNanos, int limit, boolean oldestFirst)
+            throws SQLException {
         return sql.list(
-                "select time_nanos, index_price, change from fundings where instrument_id = ? and time_nanos >= ? and time_nanos < ? order by sequence desc limit ?",
+                "select time_nanos, index_price, change from fundings where instrument_id = ? and time_nanos >= ? and time_nanos < ? order by sequence "
+                        + (oldestFirst ? "asc" : "desc") + " limit ?",
                 row -> new Funding(row.getLong(1), row.getLong(2), row.getLong(3)),
                 instrumentId,
                 fromNanos,

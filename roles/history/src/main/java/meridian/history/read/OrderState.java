@@ -70,12 +70,12 @@ public final class OrderState {
         onReplaced(timeNanos, newPrice, newQuantity, 0);
     }
 
-    public void onFilled(long timeNanos, long fillPrice, long fillQuantity, long fee) {
-        changedNanos = Math.max(changedNanos, timeNanos);
-        filledQuantity += fillQuantity;
-        filledValue = filledValue.add(BigDecimal.valueOf(fillPrice).multiply(BigDecimal.valueOf(fillQuantity)));
+    public void onFilled(AccountHistory.Fill fill, BigDecimal value) {
+        changedNanos = Math.max(changedNanos, fill.timeNanos());
+        filledQuantity += fill.quantity();
+        filledValue = filledValue.add(value);
         if (fees != null) {
-            fees += fee;
+            fees += fill.fee();
         }
     }
 
@@ -131,7 +131,7 @@ public final class OrderState {
         return filledQuantity;
     }
 
-    /** The sum of its fills' prices times their quantities, both in the instrument's units. */
+    /** The sum of its fills' values, in the units of a price times a quantity. */
     public BigDecimal filledValue() {
         return filledValue;
     }

@@ -1,0 +1,229 @@
+package meridian.frontend.web;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import io.vertx.core.json.JsonObject;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import meridian.client.OrderName;
+import meridian.client.RejectionText;
+import meridian.client.Response;
+import meridian.client.query.OwnOrder;
+import meridian.protocol.Quotes;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RejectReason;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One {@code cancel-all}. Orders are cancelled one by one, so that the answer names none that was filled instead, and a mass cancel of each book
+ * takes any others. It succeeds only once an outcome or a query has shown that none of them is left, and until then it goes on in rounds.
+ */
+final class CancelAll {
+    /** Cancelling everything must work while queries do not. */
+    private static final long LISTING_MILLIS = 300;
+
+    private static final long CHECKING_MILLIS = 1_000;
+    private static final int MOST_LISTED = 500;
+
+    /** The venue goes on with a mass cancel ten times a second. */
+    private static final Executor NEXT_ROUND = CompletableFuture.delayedExecutor(100, MILLISECONDS);
+
+    /** A session that may only cancel gets these in place of any other reason, so they do not say whether there was anything to cancel. */
+    private static final Set<RejectReason> ONLY_CANCELS =
+            Set.of(RejectReason.RateLimit, RejectReason.AccountBlocked, RejectReason.CancelUnfinished);
+
+    /** One order with its names in the API, or a whole book if those are null. */
+    private record Target(int bookId, OrderName order, JsonObject names) {
+        UnsafeBuffer request() {
+            return order == null ? OrderRequests.cancelAll(bookId) : OrderRequests.cancel(bookId, order);
+        }
+    }
+
+    private record Attempt(Target target, Response outcome) {
+        boolean wasRejectedAs(RejectReason reason) {
+            return outcome instanceof Response.Rejected rejection && rejection.reason() == reason;
+        }
+
+        boolean mayLeaveOrders() {
+            return outcome instanceof Response.MassCancelled mass
+                    ? mass.unfinished()
+                    : outcome instanceof Response.Rejected && !wasRejectedAs(RejectReason.UnknownOrder);
+        }
+    }
+
+    private final Trading trading;
+    private final Trading.Instruction instruction;
+    private final Ids ids;
+    private final Set<Integer> bookIds;
+    private final OrderFilter filter;
+    private final Queue<JsonObject> cancelled = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<JsonObject> answer = new CompletableFuture<>();
+    private volatile long claimSequence;
+    private volatile boolean listIsComplete = true;
+    private volatile boolean mayHaveActed;
+
+    CancelAll(Trading trading, Trading.Instruction instruction) {
+        this.trading = trading;
+        this.instruction = instruction;
+        ids = trading.markets().ids();
+        bookIds = trading.markets().chosenBy(instruction.fields()).stream()
+                .filter(market -> market.listing().status() != InstrumentStatus.Delisted)
+                .map(Market::id)
+                .collect(toSet());
+        filter = OrderFilter.of(instruction.fields());
+        instruction.fields().refuseUnread();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    CompletableFuture<JsonObject> run() {
+        // A list that is made after the claim has every order that has been acknowledged.
+        CompletableFuture<List<Target>> targets = filter.equals(OrderFilter.ALL)
+                ? claim().thenCombine(everything(), (claimed, all) -> all)
+                : claim().thenCompose(claimed -> listed(Long.MAX_VALUE));
+        targets.thenCompose(this::round).whenComplete((done, failure) -> {
+            if (failure == null) {
+                answer.complete(result().put("success", "1"));
+            } else { // A refusal would say that nothing was cancelled.
+                answer.completeExceptionally(mayHaveActed ? Refusal.unknownOutcome() : failure);
+            }
+        });
+        return Refusal.after(KeySession.UNKNOWN_NANOS, answer, Refusal::unknownOutcome);
+    }
+
+    /** Uses up the signature. The venue does that even for a key that may only cancel just now. */
+    private CompletableFuture<Void> claim() {
+        return send(OrderRequests.once(instruction.signed().orElseThrow(), new byte[0]), instruction.receivedNanos())
+                .thenAccept(outcome -> claimSequence = outcome.sequence());
+    }
+
+    private CompletableFuture<List<Target>> everything() {
+        return listed(MOST_LISTED)
+                .completeOnTimeout(List.of(), LISTING_MILLIS, MILLISECONDS)
+                .exceptionally(unanswered -> List.of())
+                .thenApply(orders -> Stream.concat(
+                                orders.stream(), bookIds.stream().map(id -> new Target(id, null, null)))
+                        .toList());
+    }
+
+    private CompletableFuture<List<Target>> listed(long most) {
+        return trading.queries().ask(instruction.key(), venue -> {
+            Ids own = trading.queries().ids(instruction.key(), venue);
+            return filter.openOrders(venue, bookIds).stream()
+                    .limit(most)
+                    .map(order -> new Target(
+                            order.instrumentId(),
+                            order.name(),
+                            AccountDocuments.names(own, order.sessionId(), order.orderRef(), order.tag())))
+                    .toList();
+        });
+    }
+
+    private CompletableFuture<Void> round(List<Target> targets) {
+        if (targets.isEmpty() || answer.isDone()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<CompletableFuture<Attempt>> attempts =
+                targets.stream().map(this::attempt).toList();
+        return CompletableFuture.allOf(attempts.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(all -> remaining(attempts.stream()
+                        .map(CompletableFuture::join)
+                        .filter(Attempt::mayLeaveOrders)
+                        .toList()))
+                .thenCompose(left -> CompletableFuture.completedFuture(left)
+                        .thenComposeAsync(this::round, left.isEmpty() ? Runnable::run : NEXT_ROUND));
+    }
+
+    private CompletableFuture<Attempt> attempt(Target target) {
+        return send(target.request(), System.nanoTime())
+                .whenComplete((outcome, failure) -> {
+                    if (failure == null
+                            ? !(outcome instanceof Response.Rejected)
+                            : Refusal.of(failure).leavesOutcomeUnknown()) {
+                        mayHaveActed = true;
+                    }
+                })
+                .thenApply(outcome -> {
+                    if (outcome instanceof Response.MassCancelled mass && (mass.count() > 0 || mass.unfinished())) {
+                        listIsComplete = false;
+                    } else if (target.order() != null && !(outcome instanceof Response.Rejected)) {
+                        cancelled.add(target.names());
+                    }
+                    return new Attempt(target, outcome);
+                });
+    }
+
+    /** Fails at a rejection that no later round would get past. */
+    private CompletableFuture<Response> send(UnsafeBuffer request, long fromNanos) {
+        return trading.sessions()
+                .send(instruction.key(), request, ids.timelines().present(), fromNanos)
+                .thenApply(outcome -> {
+                    if (outcome instanceof Response.Rejected rejection && !mayBeHarmless(rejection.reason())) {
+                        throw Rejections.of(rejection, RejectionText.IN_UNITS, ids);
+                    }
+                    return outcome;
+                });
+    }
+
+    private boolean mayBeHarmless(RejectReason reason) {
+        return ONLY_CANCELS.contains(reason)
+                || reason == RejectReason.UnknownOrder
+                || (reason == RejectReason.InstrumentNotOpen
+                        && !instruction.fields().has("symbol"));
+    }
+
+    /** They all remain, unless a query shows otherwise. */
+    private CompletableFuture<List<Target>> remaining(List<Attempt> doubtful) {
+        if (doubtful.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        Set<Integer> books =
+                doubtful.stream().map(attempt -> attempt.target().bookId()).collect(toSet());
+        return trading.queries()
+                .ask(
+                        instruction.key(),
+                        venue -> Optional.of(withOrdersAmong(filter.openOrders(venue, books), doubtful)))
+                .completeOnTimeout(Optional.empty(), CHECKING_MILLIS, MILLISECONDS)
+                .exceptionally(unanswered -> Optional.empty())
+                .thenApply(left -> {
+                    left.ifPresent(this::giveUpIfOnlyClosedBooksAre);
+                    return left.orElse(doubtful).stream().map(Attempt::target).toList();
+                });
+    }
+
+    private List<Attempt> withOrdersAmong(List<OwnOrder> open, List<Attempt> attempts) {
+        List<OwnOrder> older = open.stream()
+                .filter(order -> Quotes.sequenceOf(order.orderId()) < claimSequence)
+                .toList();
+        Set<Integer> books = older.stream().map(OwnOrder::instrumentId).collect(toSet());
+        Set<OrderName> names = older.stream().map(OwnOrder::name).collect(toSet());
+        return attempts.stream()
+                .filter(attempt -> attempt.target().order() == null
+                        ? books.contains(attempt.target().bookId())
+                        : names.contains(attempt.target().order()))
+                .toList();
+    }
+
+    private void giveUpIfOnlyClosedBooksAre(List<Attempt> left) {
+        if (!left.isEmpty()
+                && left.stream().allMatch(attempt -> attempt.wasRejectedAs(RejectReason.InstrumentNotOpen))) {
+            String symbols = left.stream()
+                    .map(attempt ->
+                            trading.markets().withId(attempt.target().bookId()).symbol())
+                    .distinct()
+                    .collect(joining(", "));
+            answer.completeExceptionally(Rejections.ordersRemainOn(symbols).with(result()));
+        }
+    }
+
+    private JsonObject result() {
+        return JsonObject.of("list", List.copyOf(cancelled), "listIsComplete", listIsComplete);
+    }
+}
