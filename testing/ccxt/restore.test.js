@@ -2,7 +2,7 @@
 // that, and one is started afterwards, as a standby site's is. Later the venue restarts and loses nothing.
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
-import { connect, createKey, eventually, meridian, startWebServer, url } from './venue.js';
+import { connect, createKey, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const SYMBOL = 'BTC/USD';
 const BOOK = { category: 'spot', symbol: 'BTC-USD' };
@@ -11,24 +11,6 @@ const AMOUNT = 0.001;
 const isLoss = (failure) => failure.constructor === ccxt.ExchangeError && ['10016', 'history was lost'].every((text) => failure.message.includes(text));
 const ids = (list) => list.map(({ id }) => id);
 const bid = (client, name) => client.createOrder(SYMBOL, 'limit', 'buy', AMOUNT, 58_000, { clientOrderId: name });
-
-/** Sends again whatever fails for the moment, as a trading program does. */
-async function patiently(request) {
-  const { failure, result } = await eventually(() =>
-    request().then(
-      (result) => ({ result }),
-      (failure) => (failure instanceof ccxt.NetworkError ? Promise.reject(failure) : { failure }),
-    ),
-  );
-  if (failure) throw failure;
-  return result;
-}
-
-async function ready(key, server) {
-  const client = await connect(key, server);
-  await eventually(() => Promise.all([client.loadMarkets(true), client.isUnifiedEnabled()]));
-  return client;
-}
 
 /** Each call makes the same requests, and so takes the same numbers of the key's session. */
 async function trade(client, name) {
@@ -44,7 +26,7 @@ async function trade(client, name) {
 }
 
 const LISTS = ['privateGetV5OrderRealtime', 'privateGetV5OrderHistory', 'privateGetV5ExecutionList', 'privateGetV5AccountTransactionLog'];
-const page = (client, list, cursor = '') => patiently(() => client[list]({ ...BOOK, limit: 1, cursor }));
+const page = (client, list, cursor = '') => patiently(() => client[list]({ ...(list.endsWith('Log') ? {} : BOOK), limit: 1, cursor }));
 const cursors = (client) => Promise.all(LISTS.map(async (list) => [list, (await page(client, list)).result.nextPageCursor]));
 
 const [key, readKey] = [await createKey(11, 'trade'), await createKey(11, 'read')];

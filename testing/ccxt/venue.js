@@ -43,9 +43,9 @@ export async function connect({ key, secret }, server = url) {
   return exchange;
 }
 
-/** @returns {Promise<{url: string, kill: () => void}>} */
-export async function startWebServer() {
-  const server = spawn(webCommand[0], webCommand.slice(1), { stdio: ['ignore', 'pipe', 'inherit'] });
+/** @param {string[]} command @returns {Promise<{url: string, kill: () => void}>} */
+export async function startWebServer(command = webCommand) {
+  const server = spawn(command[0], command.slice(1), { stdio: ['ignore', 'pipe', 'inherit'] });
   const kill = () => server.kill('SIGKILL');
   process.on('exit', kill);
   const address = await new Promise((resolve) =>
@@ -53,4 +53,22 @@ export async function startWebServer() {
   );
   await eventually(async () => (await fetch(`${address}/v5/market/time`)).json());
   return { url: address, kill };
+}
+
+/** Sends again whatever fails for the moment, as a trading program does. */
+export async function patiently(request) {
+  const { failure, result } = await eventually(() =>
+    request().then(
+      (result) => ({ result }),
+      (failure) => (failure instanceof ccxt.NetworkError ? Promise.reject(failure) : { failure }),
+    ),
+  );
+  if (failure) throw failure;
+  return result;
+}
+
+export async function ready(key, server) {
+  const client = await connect(key, server);
+  await eventually(() => Promise.all([client.loadMarkets(true), client.isUnifiedEnabled()]));
+  return client;
 }

@@ -23,6 +23,11 @@ READS = ["account/wallet-balance", "position/list", "order/realtime", "order/his
 VICTIMS_TAG, VICTIMS_QUANTITY = "victims-own", "0.07313"
 
 
+def usual_query(path: str, category: str) -> str:
+    """The server refuses a parameter that a path does not take, and such an answer would prove nothing."""
+    return "accountType=UNIFIED" if path.startswith("account/") else "" if path.startswith("user/") else f"category={category}"
+
+
 class Request(NamedTuple):
     method: str
     target: str
@@ -105,7 +110,7 @@ def other_accounts(victim: Key, other: Key, seller: Key) -> None:
     before = victim.open_orders()
     names = ["", f"&orderId={placed}", f"&orderLinkId={VICTIMS_TAG}", "&accountId=11&account=11&uid=11&memberId=11", "&orderLinkId=%27+or+%271%27=%271",
              "&symbol=%27+or+1=1--", "&cursor=0%27+or+1=1--", f"&cursor={placed}", "&currency=%25"]
-    answers = {f"{path}?{category}{name}": other(path, f"accountType=UNIFIED&category={category}{name}")
+    answers = {f"{path}?{category}{name}": other(path, usual_query(path, category) + name)
                for path in READS for category in ("spot", "linear") for name in names}
     leaks = [case for case, answer in answers.items() if any(mark in str(answer.get("result")) for mark in (VICTIMS_TAG, VICTIMS_QUANTITY, f"'{placed}'"))]
     expect(not leaks and all(0 < answer["status"] < 500 for answer in answers.values()), "no key reads another account", leaks or f"{len(answers)} cases")
@@ -124,11 +129,11 @@ def other_accounts(victim: Key, other: Key, seller: Key) -> None:
 def borrowed_names(victim: Key, others: list[Key]) -> None:
     """The others are a stranger and a sub-account. They know all of the victim's IDs and cursors, and begin their own key with its session."""
     time.sleep(2)
-    queries = [f"{path}?category=spot&limit=1" for path in READS]
+    queries = [f"{path}?{usual_query(path, 'spot')}" for path in READS]
     for path in "order/realtime", "order/history", "execution/list", "account/transaction-log":
-        page = victim(path, "category=spot&limit=1")["result"]
+        page = victim(path, usual_query(path, "spot") + "&limit=1")["result"]
         names = [f"{name}={item[name]}" for item in page["list"] for name in ("orderId", "orderLinkId") if item.get(name)]
-        queries += [f"{path}?category=spot&{name}" for name in [f"cursor={page['nextPageCursor']}", *names, *(f"{name}-0000000000" for name in names)]]
+        queries += [f"{path}?{usual_query(path, 'spot')}&{name}" for name in [f"cursor={page['nextPageCursor']}", *names, *(f"{name}-0000000000" for name in names)]]
     balances = [coin["walletBalance"] for coin in victim("account/wallet-balance", "")["result"]["list"][0]["coin"] if coin["coin"] == "USD"]
     marks = [VICTIMS_QUANTITY, victim.key, *(f"'{balance}'" for balance in balances)]
     leaks = [query for other in others for query in queries if any(mark in str(other(*query.split("?")).get("result")) for mark in marks)]
@@ -206,13 +211,13 @@ def rights(venue: Venue, reader: Key, key: Key, owner: Key, second: str) -> None
     reader.talk("trade", 2, reader.auth(), socket_order(BID)).communicate()
     for user in key, key._replace(server=second):
         user("order/cancel", SPOT | {"orderLinkId": "none"})
-        expect(all(user(path, "category=linear&accountType=UNIFIED")["retCode"] == 0 for path in READS), "a key works before it is revoked")
+        expect(all(user(path, usual_query(path, "linear"))["retCode"] == 0 for path in READS), "a key works before it is revoked")
     stream, trade = key.talk("private", 14, key.auth(), SUBSCRIPTION), key.talk("trade", 14, key.auth(), *[{"op": "ping"}] * 24, socket_order(BID))
     time.sleep(2)
     venue("api-key", "revoke", key.key)
     marked = owner("order/create", BID | {"timeInForce": "IOC", "qty": VICTIMS_QUANTITY})
     for user in key, key._replace(server=second):
-        expect_refused("a revoked key reads nothing", {path: user(path, "category=linear&accountType=UNIFIED") for path in READS})
+        expect_refused("a revoked key reads nothing", {path: user(path, usual_query(path, "linear")) for path in READS})
         expect_refused("and does not trade", {verb: user(f"order/{verb}", fields) for verb, fields in writes.items()})
     heard = stream.communicate()[0]
     expect(marked["retCode"] == 0 and VICTIMS_QUANTITY not in heard and "closed" in heard, "its stream is closed, with nothing later", heard.splitlines()[-1])

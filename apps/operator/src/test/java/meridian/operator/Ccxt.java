@@ -14,10 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.operator.local.LocalProcess;
 import meridian.platform.NodeRole;
 
 /** Runs the tests in testing/ccxt against a local venue, and does to the venue what they ask. */
@@ -25,6 +28,9 @@ final class Ccxt {
     private static final Path SCRIPTS = Path.of("../../testing/ccxt");
     private static final String COMMAND = "meridian ";
     private static final String KILL = "meridian kill ";
+    private static final String PAUSE = "meridian pause ";
+    private static final String WAKE = "meridian wake ";
+    private static final String GAUGE = "meridian gauge ";
     private static final String FIX_LOGIN = "meridian fix-login ";
     private static final Pattern SECRET = Pattern.compile("\"(?:secret|password)\" : \"([^\"]+)\"");
 
@@ -39,6 +45,14 @@ final class Ccxt {
         this.url = url;
         this.webCommand = webCommand;
         secrets.add(Files.readString(directory.resolve("api-keys.master")).strip());
+    }
+
+    /** Starts the example venue. */
+    static Ccxt up(Path directory) throws IOException {
+        String up = Shell.succeed(directory, "up --base-port 0 --nodes relay=1,matching=1,risk=1");
+        Matcher address = Pattern.compile("web +(http://\\S+)").matcher(up);
+        assertThat(address.find()).as(up).isTrue();
+        return new Ccxt(directory, address.group(1), webCommand(directory));
     }
 
     /** Skips the test if Node or ccxt is missing. */
@@ -120,6 +134,12 @@ final class Ccxt {
                 output.add(line);
                 if (line.startsWith(KILL)) {
                     kill(line.substring(KILL.length()));
+                } else if (line.startsWith(PAUSE)) {
+                    signal(line.substring(PAUSE.length()), LocalProcess::pause);
+                } else if (line.startsWith(WAKE)) {
+                    signal(line.substring(WAKE.length()), LocalProcess::resume);
+                } else if (line.startsWith(GAUGE)) {
+                    script.outputWriter().append(Long.toString(sumOverNodes(line.substring(GAUGE.length()))));
                 } else if (line.startsWith(FIX_LOGIN)) {
                     script.outputWriter().append(fixLogin(Integer.parseInt(line.substring(FIX_LOGIN.length()))));
                 } else if (line.startsWith(COMMAND)) {
@@ -143,6 +163,20 @@ final class Ccxt {
                     cluster.config().serviceAddresses(NodeRole.CLEARING).get(0);
             return port.getHostString() + " " + port.getPort() + " "
                     + cluster.passwords().of(sessionId);
+        }
+    }
+
+    private long sumOverNodes(String gauge) {
+        try (LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
+            return cluster.cluster().statuses(cluster.config().nodes()).stream()
+                    .mapToLong(status -> status.number(gauge))
+                    .sum();
+        }
+    }
+
+    private void signal(String node, Consumer<LocalProcess> signal) {
+        try (LocalCluster cluster = LocalCluster.attach(directory, any -> Launch.supervised())) {
+            signal.accept(cluster.process(node));
         }
     }
 

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -27,10 +25,7 @@ class WebTest {
     static void up() throws IOException {
         Ccxt.node();
         directory = home.resolve("venue");
-        String up = Shell.succeed(directory, "up --base-port 0 --nodes relay=1,matching=1,risk=1");
-        Matcher address = Pattern.compile("web +(http://\\S+)").matcher(up);
-        assertThat(address.find()).as(up).isTrue();
-        ccxt = new Ccxt(directory, address.group(1), Ccxt.webCommand(directory));
+        ccxt = Ccxt.up(directory);
     }
 
     @AfterAll

@@ -1,0 +1,74 @@
+// A revocation reaches every door, and nobody uses up the server or another key's share of it.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { setTimeout as sleep } from 'node:timers/promises';
+import WebSocket from 'ws';
+import { newReader, newTrader, place, play, tradeSocket } from './scenes.js';
+import { createKey, eventually, meridian, patiently, ready, startWebServer, url, webCommand } from './venue.js';
+
+const SPOT = 'BTC/USD';
+const revoke = (client) => meridian(`disable-session ${client.apiKey.split('-')[0]}`);
+
+async function aRevokedKeyLosesItsSocketForOrders() {
+  const trader = await newTrader(301);
+  const { socket, ask, auth } = await tradeSocket(trader);
+  assert.equal(auth.retCode, 0);
+  await revoke(trader);
+  await eventually(() => {
+    ask('ping').catch(() => {}); // Silence would close it too.
+    assert.equal(socket.readyState, WebSocket.CLOSED);
+  });
+  await eventually(async () => assert.equal((await tradeSocket(trader)).auth.retCode, 10003));
+}
+
+/** Its read is admitted, and then waits for the history, which wakes and goes straight past the revocation. */
+async function aRevokedKeyReadsNothingLater() {
+  const [revoked, trader] = [await newTrader(302), await ready(await createKey(302, 'trade'), url)];
+  let later, read;
+  await meridian('pause history-1');
+  try {
+    await place(revoked, SPOT, 'buy', 0.001, 60_100);
+    read = revoked.fetchMyTrades(SPOT).catch(() => []);
+    await sleep(300);
+    await revoke(revoked);
+    later = await place(trader, SPOT, 'buy', 0.001, 60_100);
+  } finally {
+    await meridian('wake history-1');
+  }
+  const showsIt = (fills) => fills.some((fill) => fill.order === later);
+  assert.deepEqual([showsIt(await read), showsIt(await patiently(() => trader.fetchMyTrades(SPOT)))], [false, true]);
+}
+
+/** An account may have more keys than connections for queries. */
+async function anAccountsKeysLeaveRoomForEachOther() {
+  await meridian('open-account 303');
+  const readers = [];
+  while (readers.length < 10) readers.push(await newReader(303));
+  const unanswered = new Set(readers);
+  let isPolling = true;
+  readers.forEach(async (reader) => {
+    for (; isPolling; await sleep(1_000)) await reader.fetchBalance().then(() => unanswered.delete(reader), () => {});
+  });
+  await eventually(async () => {
+    assert.equal(unanswered.size, 0);
+    const connections = Number(await meridian('gauge queries_clients'));
+    assert.ok(connections > 0 && connections < readers.length, `${connections} connections`);
+  }).finally(() => (isPolling = false));
+}
+
+/** The server answers a ping, and keeps a fragment, before any message has come. */
+async function everyFrameCountsAsARequest() {
+  const server = await startWebServer([...webCommand, '--requests-per-second=5']);
+  for (const send of [(socket) => socket.ping(), (socket) => socket.pong(), (socket) => socket.send('', { fin: false })]) {
+    const socket = await eventually(async () => {
+      const opening = new WebSocket(`${server.url.replace('http', 'ws')}/v5/public/spot`);
+      await once(opening, 'open');
+      return opening;
+    });
+    for (let count = 0; count < 2_000; count++) send(socket);
+    assert.match(String((await once(socket, 'close'))[1]), /5 requests a second/);
+  }
+  server.kill();
+}
+
+await play(aRevokedKeyLosesItsSocketForOrders, aRevokedKeyReadsNothingLater, anAccountsKeysLeaveRoomForEachOther, everyFrameCountsAsARequest);

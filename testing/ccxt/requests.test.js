@@ -1,0 +1,119 @@
+// A request is carried out as it was given, or refused, and its answer is its own.
+import assert from 'node:assert/strict';
+import ccxt from 'ccxt';
+import { admittedSocket, newSpot, newTrader, place, play } from './scenes.js';
+import { eventually, meridian, patiently, startWebServer, url } from './venue.js';
+
+const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
+const ids = (list) => list.map(({ id }) => id);
+
+/** @param {[string, () => Promise<unknown>][]} cases each with the parameter that its refusal must name */
+async function assertRefused(cases) {
+  const outcomes = [];
+  for (const [name, request] of cases) {
+    const judge = (failure) => (failure instanceof ccxt.BadRequest && failure.message.includes(name) ? 'refused' : `${name}: ${failure}`);
+    outcomes.push(await patiently(request).then(() => `${name} was ignored`, judge));
+  }
+  assert.deepEqual(outcomes.filter((outcome) => outcome !== 'refused'), []);
+}
+
+async function noFieldOfAnOrderIsIgnored() {
+  const trader = await newTrader(101);
+  const bid = (symbol, type, params) => () => trader.createOrder(symbol, type, 'buy', 0.01, type === 'limit' ? 59_000 : undefined, params);
+  const stop = await place(trader, PERPETUAL, 'buy', 0.01, 62_000, { triggerPrice: 62_000, triggerDirection: 'ascending' });
+  const edit = (params) => () => trader.editOrder(stop, PERPETUAL, 'limit', 'buy', undefined, undefined, params);
+  await assertRefused([
+    ['marketUnit', bid(PERPETUAL, 'market', { marketUnit: 'quoteCoin' })],
+    ['marketUnit', bid(SPOT, 'limit', { marketUnit: 'quoteCoin' })],
+    ['price', bid(PERPETUAL, 'market', { price: 59_000 })],
+    ['triggerBy', bid(PERPETUAL, 'limit', { triggerBy: 'MarkPrice' })],
+    ['orderFilter', bid(SPOT, 'limit', { triggerPrice: 62_000, orderFilter: 'OcoOrder' })],
+    ['triggerBy', edit({ triggerPrice: 62_100, triggerBy: 'MarkPrice' })],
+    ['triggerDirection', edit({ triggerPrice: 62_100, triggerDirection: 'descending' })],
+    ['takeProfitPrice', edit({ stopLossPrice: 62_100, takeProfitPrice: 58_000 })],
+    ['settleCoin', () => trader.cancelAllOrders(undefined, { settleCoin: 'USDC' })],
+  ]);
+  await patiently(edit({ stopLossPrice: 62_200, trigger: true }));
+  assert.deepEqual((await patiently(() => trader.fetchOpenOrders())).map((order) => [order.id, order.triggerPrice]), [[stop, 62_200]]);
+  assert.deepEqual(await patiently(() => trader.fetchPositions()), []);
+}
+
+async function noParameterOfAReadIsIgnored() {
+  const trader = await newTrader(102);
+  await place(trader, PERPETUAL, 'buy', 0.01, 60_100);
+  const all = [undefined, undefined, undefined];
+  await assertRefused([
+    ['execType', () => trader.fetchMyLiquidations(PERPETUAL)],
+    ['execType', () => trader.fetchFundingHistory(PERPETUAL)],
+    ['type', () => trader.fetchLedger(...all, { type: 'SETTLEMENT' })],
+    ['until', () => trader.fetchLedger(...all, { until: 1 })],
+    ['openOnly', () => trader.fetchOpenOrders(...all, { openOnly: 1 })],
+    ['settleCoin', () => trader.fetchPositions(undefined, { settleCoin: 'USDC' })],
+    ['accountType', () => trader.privateGetV5AccountWalletBalance({ accountType: 'FUND' })],
+    ['price', () => trader.fetchMarkOHLCV(SPOT)],
+    ['until', () => trader.fetchTrades(SPOT, undefined, undefined, { until: 1 })],
+  ]);
+  assert.match((await (await fetch(`${url}/v5/market/tickers?category=spot&symbol=BTC-USD&symbol=ETH-USD`)).json()).retMsg, /symbol.*twice/);
+  assert.deepEqual(Object.keys(await patiently(() => trader.fetchTickers(undefined, { baseCoin: 'BTC' }))), [PERPETUAL]);
+  assert.equal((await patiently(() => trader.fetchMyTrades(PERPETUAL))).length, 1);
+}
+
+/** One record cancels 10,000 orders, and each tick 10,000 more. */
+async function nothingTradesAfterCancelAll() {
+  const [maker, seller] = [await newTrader(103), await newTrader(104)];
+  const symbol = await newSpot('MANY', 104, maker, seller);
+  const [bids, sales] = [await admittedSocket(maker), await admittedSocket(seller)];
+  const order = { category: 'spot', symbol: 'MANY-USD', orderType: 'Limit', qty: 1, price: 10 };
+  for (let resting = 0; resting < 31_000; await sales('ping')) {
+    const answers = await Promise.all(Array.from({ length: 500 }, () => bids('order.create', { ...order, side: 'Buy' })));
+    assert.deepEqual(answers.filter(({ retCode }) => ![0, 10006, 170007].includes(retCode)), []);
+    resting += answers.filter(({ retCode }) => retCode === 0).length;
+  }
+  const { result } = await patiently(() => maker.privatePostV5OrderCancelAll({ category: 'spot', symbol: 'MANY-USD' }));
+  await eventually(async () => assert.equal((await sales('order.create', { ...order, side: 'Sell', timeInForce: 'IOC' })).retCode, 0));
+  assert.deepEqual(ids(await patiently(() => seller.fetchMyTrades(symbol))), []);
+  assert.equal(result.listIsComplete, false);
+}
+
+async function cancelAllSaysWhatAHaltedBookKeeps() {
+  const [trader, bystander] = [await newTrader(105), await newTrader(106)];
+  const symbol = await newSpot('HALT', 105, trader);
+  const kept = await place(trader, symbol, 'buy', 1, 10);
+  for (const client of [trader, bystander]) await place(client, SPOT, 'buy', 0.01, 59_000);
+  await meridian('halt HALT-USD');
+  const cancelAll = (client) => patiently(() => client.cancelAllOrders(undefined, { type: 'spot' }));
+  const open = async (client) => ids(await patiently(() => client.fetchOpenOrders(undefined, undefined, undefined, { type: 'spot' })));
+  await assert.rejects(cancelAll(trader), /170210.*HALT-USD/);
+  await cancelAll(bystander);
+  assert.deepEqual([await open(trader), await open(bystander)], [[kept], []]);
+}
+
+/** These orders have neither a tag nor a signature, so only the servers' bookkeeping keeps each from being made twice. */
+async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
+  const trader = await newTrader(107);
+  const second = await startWebServer();
+  const sockets = [await admittedSocket(trader), await admittedSocket(trader, second.url)];
+  const answers = new Map();
+  const accepted = [0, 0];
+  let sent = 0;
+  async function send(server) {
+    while (accepted[server] < 400) {
+      const cents = 5_900_000 + sent++;
+      const answer = await sockets[server]('order.create', { category: 'spot', symbol: 'BTC-USD', side: 'Buy', orderType: 'Limit', qty: 0.001, price: (cents / 100).toFixed(2) });
+      assert.ok([0, 10006, 170007].includes(answer.retCode), JSON.stringify(answer));
+      answers.set(cents, answer);
+      accepted[server] += answer.retCode === 0;
+    }
+  }
+  await Promise.all(Array.from({ length: 8 }, (_, sender) => send(sender % 2)));
+  second.kill();
+  await place(trader, PERPETUAL, 'buy', 0.01, 59_000); // The list must reflect all that came before this.
+  const open = await patiently(() => trader.fetchOpenOrders(SPOT, 1, undefined, { paginate: true, maxEntriesPerRequest: 1000 }));
+  for (const [cents, { retCode, data }] of answers) {
+    const made = ids(open.filter((order) => Math.round(order.price * 100) === cents));
+    if (retCode === 170007) assert.ok(made.length <= 1);
+    else assert.deepEqual(made, retCode === 0 ? [data.orderId] : []);
+  }
+}
+
+await play(noFieldOfAnOrderIsIgnored, noParameterOfAReadIsIgnored, nothingTradesAfterCancelAll, cancelAllSaysWhatAHaltedBookKeeps, serversThatTakeTurnsGiveEachOrderItsOwnOutcome);
