@@ -133,7 +133,8 @@ def borrowed_names(victim: Key, others: list[Key]) -> None:
     for path in "order/realtime", "order/history", "execution/list", "account/transaction-log":
         page = victim(path, usual_query(path, "spot") + "&limit=1")["result"]
         names = [f"{name}={item[name]}" for item in page["list"] for name in ("orderId", "orderLinkId") if item.get(name)]
-        queries += [f"{path}?{usual_query(path, 'spot')}&{name}" for name in [f"cursor={page['nextPageCursor']}", *names, *(f"{name}-0000000000" for name in names)]]
+        queries += [f"{path}?{usual_query(path, 'spot')}&{name}"
+                    for name in [f"cursor={page['nextPageCursor']}", *names, *(f"{name}-0000000000" for name in names)]]
     balances = [coin["walletBalance"] for coin in victim("account/wallet-balance", "")["result"]["list"][0]["coin"] if coin["coin"] == "USD"]
     marks = [VICTIMS_QUANTITY, victim.key, *(f"'{balance}'" for balance in balances)]
     leaks = [query for other in others for query in queries if any(mark in str(other(*query.split("?")).get("result")) for mark in marks)]
