@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import meridian.client.OperatorClient;
 import meridian.client.References;
+import meridian.client.TraderClient;
 import meridian.client.query.QueryClient;
 import meridian.core.Core;
 import meridian.operator.cluster.Await;
@@ -98,6 +99,32 @@ class VenueCommandsTest {
 
             succeed("deposit 47 5 USD --reference wire-47 --take-over");
         }
+    }
+
+    @Test
+    void norDoesATradersCommand() {
+        openTrader(83);
+        try (TraderClient program = cluster.venue().as(83).trader(response -> {})) {
+            assertThat(refusal("cancel-after 1min --session 83")).contains("session 83", "--take-over");
+            assertThat(Venue.outcome(program.massCancel(0)).sequence()).isPositive();
+
+            succeed("cancel-after 1min --session 83 --take-over");
+        }
+    }
+
+    /** To write back what it had read would undo another operator's change. */
+    @Test
+    void setLimitsSendsOnlyWhatItChanges() {
+        succeed("list-instrument LIMITS-PERP --price 100 --tick 0.01 --lot 1 --max-quantity 500 --max-price 1000");
+
+        String result = succeed("set-limits LIMITS-PERP --max-price 2000");
+
+        assertThat(result).contains("--max-price 2000.00 --max-quantity 500");
+        String sequence = result.replaceAll("(?s).*sequence (\\d+).*", "$1");
+        assertThat(succeed("replay --from " + sequence + " --to " + sequence))
+                .contains("SetLimits", "maxPrice=200000")
+                .doesNotContainPattern("max(Quantity|OpenInterest)=[1-9]");
+        succeed("delist LIMITS-PERP");
     }
 
     @Test
@@ -277,6 +304,7 @@ class VenueCommandsTest {
         succeed("set-index SOL-PERP 50");
         succeed("delist SOL-PERP");
         await("the fund to be negative", () -> risk().number("insurance_fund") < 0);
+        assertThatListingItAgainRaisesNoAlarm();
         assertThat(refusal("withdraw 12 100 USD --reference payout")).contains("negative-insurance-fund.md");
 
         succeed("fund-insurance 10000000 --reference bailout");
@@ -380,6 +408,20 @@ class VenueCommandsTest {
             assertThatThrownBy(() -> cluster.venue().query(client -> client.sessionKind(unknown)))
                     .hasMessageContaining("InvalidField");
         }
+    }
+
+    private void assertThatListingItAgainRaisesNoAlarm() {
+        succeed("list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1");
+        long alarms = suspectIndexEvents();
+        Await.pause(Duration.ofSeconds(3));
+        assertThat(suspectIndexEvents()).isPositive().isEqualTo(alarms);
+        succeed("delist SOL-PERP");
+    }
+
+    private long suspectIndexEvents() {
+        return risk().json().path("events").findValuesAsText("kind").stream()
+                .filter("suspect_index"::equals)
+                .count();
     }
 
     private void openTrader(int id) {

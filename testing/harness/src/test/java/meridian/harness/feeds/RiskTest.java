@@ -14,14 +14,18 @@ import meridian.client.query.AccountStatement;
 import meridian.client.query.AccountStatement.Balance;
 import meridian.client.query.AccountStatement.Position;
 import meridian.client.query.QueryClient;
+import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimelineCause;
 import meridian.risk.Risk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RiskTest {
     private static final int ALICE = 10;
@@ -75,6 +79,29 @@ class RiskTest {
 
         assertThat(alice.atLeast(venue.core.sequence()).account(0).equity()).isEqualTo(100_000);
         assertThat(venue.clientDials).as("it was never refused").isEqualTo(dials);
+    }
+
+    @Test
+    void aClientWhoseRecordIsLostIsToldOnceAndThenAnswered() {
+        venue.startTimelineWithPrice(0xA);
+        venue.run(100);
+        QueryClient alice = as(ALICE);
+        alice.account(0);
+        long lostOutcome = venue.core.sequence() + 1_000_000;
+        alice.atLeast(lostOutcome);
+        venue.startTimeline(0xB, TimelineCause.Restored);
+
+        assertThatThrownBy(() -> alice.account(0))
+                .isInstanceOfSatisfying(
+                        QueryException.class, loss -> assertThat(loss.refusal()).contains(RefusalReason.HistoryLost))
+                .hasMessageContaining("record " + lostOutcome);
+        assertThat(alice.account(0).accountId()).isEqualTo(ALICE);
+    }
+
+    @Test
+    void aTraderMayAskWhetherHerOwnSessionIsInUseAndAboutNoOther() {
+        assertThat(as(ALICE).sessionTerms(ALICE).accountId()).isEqualTo(ALICE);
+        assertThatThrownBy(() -> as(ALICE).isLoggedIn(WHALE)).hasMessageContaining("NotPermitted");
     }
 
     @Test
@@ -277,6 +304,47 @@ class RiskTest {
         assertThat(venue.core.positionSize(ALICE, 1)).isZero();
         assertThat(venue.core.positionSize(12, 1)).isZero();
         assertThat(venue.core.positionSize(WHALE, 1)).isEqualTo(-70);
+    }
+
+    @Test
+    void whoeverWasNamedForALiquidationThatTheBookTookIsStillFirstInLine() {
+        aLeveragedShortFacesASecondLong(140_500, 100);
+        assertThat(venue.core.positionSize(ALICE, 1)).isLessThan(90);
+        assertThat(venue.core.positionSize(12, 1)).isEqualTo(-10);
+
+        venue.place(WHALE, 1, Side.Sell, 9_100, venue.core.positionSize(ALICE, 1));
+        long whalesPosition = venue.core.positionSize(WHALE, 1);
+        venue.jumpIndex(1, 8_700);
+        venue.run(300);
+
+        assertThat(venue.core.positionSize(WHALE, 1)).isGreaterThan(whalesPosition);
+        assertThat(venue.core.positionSize(12, 1)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "MG3: proposals that are on their way together name different holders",
+            withExceptions = AssertionError.class)
+    void evenWhileThatLiquidationIsOnItsWay() {
+        aLeveragedShortFacesASecondLong(110_500, 40);
+
+        assertThat(venue.core.positionSize(WHALE, 1) > -190 && venue.core.positionSize(12, 1) < 0)
+                .as("the unleveraged short was taken while the leveraged one had something left")
+                .isFalse();
+    }
+
+    /** The short is account 12. The one bid is enough for the first liquidation. */
+    private void aLeveragedShortFacesASecondLong(long centsOfTheLong, long bid) {
+        venue.openTrader(12, 0, 11_050);
+        venue.openTrader(13, 0, centsOfTheLong);
+        venue.openTrader(14, 0, RICH);
+        venue.trade(13, 12, 1, MID, 10);
+        venue.trade(13, WHALE, 1, MID, 90);
+        venue.jumpIndex(1, 9_350);
+        venue.run(300);
+        venue.jumpIndex(1, 9_100);
+        venue.place(14, 1, Side.Buy, 9_100, bid);
+        venue.run(300);
     }
 
     @Test
