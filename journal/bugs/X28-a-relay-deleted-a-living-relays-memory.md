@@ -15,6 +15,7 @@ It took a file for an orphan if the process ID in its name was not visible, or i
 ## Fix
 
 Each relay keeps a file beside its memory locked for life (`LiveFileLock`), and only memory whose lock is free is deleted. The lock is on a file of its own, because a reader in the same process would release it by closing the memory's.
+A first version also tried the locks of its own process, which broke `PlantedBugsTest`, whose relays run under several class loaders. Those files are now passed over.
 
 ## Test
 

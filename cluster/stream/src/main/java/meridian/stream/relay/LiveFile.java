@@ -32,6 +32,7 @@ import org.agrona.concurrent.broadcast.BroadcastBufferDescriptor;
 final class LiveFile {
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
     private static final String PREFIX = "meridian-live-";
+    private static final String OWN_PREFIX = PREFIX + ProcessHandle.current().pid() + "-";
     private static final String POINTER = "live.path";
     private static final long FORMAT = 0x3256_494C_524DL; // "MRLIV2"
 
@@ -119,10 +120,7 @@ final class LiveFile {
     }
 
     private static LiveFile createIn(Path directory, Path relayDirectory, int bytes) throws IOException {
-        Path path = LiveFileLock.claimName(
-                directory,
-                PREFIX + ProcessHandle.current().pid() + "-" + ownerOf(relayDirectory) + "-",
-                relayDirectory);
+        Path path = LiveFileLock.claimName(directory, OWN_PREFIX + ownerOf(relayDirectory) + "-", relayDirectory);
         try (FileChannel file = FileChannel.open(
                 path,
                 Set.of(CREATE_NEW, READ, WRITE),
@@ -147,9 +145,11 @@ final class LiveFile {
                 Files.newDirectoryStream(directory.toAbsolutePath(), PREFIX + "*" + LiveFileLock.SUFFIX)) {
             for (Path lock : locks) {
                 Path file = LiveFileLock.liveFileOf(lock);
-                if (LiveFileLock.deadOwnerOf(file)
-                        .filter(owner -> !isPublished(file, Path.of(owner)))
-                        .isPresent()) {
+                // Another class loader of this process may hold the lock, and a look would release it.
+                if (!file.getFileName().toString().startsWith(OWN_PREFIX)
+                        && LiveFileLock.deadOwnerOf(file)
+                                .filter(owner -> !isPublished(file, Path.of(owner)))
+                                .isPresent()) {
                     LiveFileLock.deleteWith(file);
                 }
             }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -53,7 +54,7 @@ final class LiveFileLock {
             return lock.size() == 0 || lock.tryLock() == null
                     ? Optional.empty()
                     : Optional.of(new String(Channels.newInputStream(lock).readAllBytes(), UTF_8));
-        } catch (IOException goneOrAnotherUsers) {
+        } catch (IOException | OverlappingFileLockException goneOrNotOurs) {
             return Optional.empty();
         }
     }

@@ -69,14 +69,14 @@ class RelayRestartTest {
             }
             LiveFile killed = published(home);
             killed.ring().add(History.block(1_001, last.digest(), 0, 0));
-            leaveAsIfKilled(killed, home);
+            Path left = leaveAsIfKilled(killed, home);
             Path neighbour = directory.resolve("neighbour");
             published(neighbour).withdraw(neighbour);
 
             cluster.start(RELAY);
 
             assertThat(replay(StreamLog.directoryIn(home), 1)).isEqualTo(1_100);
-            assertThat(killed.path()).doesNotExist();
+            assertThat(left).doesNotExist();
         }
     }
 
@@ -95,12 +95,12 @@ class RelayRestartTest {
     void thatOfADeadOneGoesOnceItsDirectoryHas() throws IOException {
         Path home = directory.resolve("dead");
         LiveFile killed = published(home);
-        leaveAsIfKilled(killed, home);
+        Path left = leaveAsIfKilled(killed, home);
         Files.delete(home.resolve("live.path"));
 
         published(directory).withdraw(directory);
 
-        assertThat(killed.path()).doesNotExist();
+        assertThat(left).doesNotExist();
     }
 
     private static LiveFile published(Path home) throws IOException {
@@ -109,13 +109,15 @@ class RelayRestartTest {
         return live;
     }
 
-    /** The files stay, and the lock goes. */
-    private static void leaveAsIfKilled(LiveFile live, Path home) throws IOException {
-        byte[] memory = Files.readAllBytes(live.path());
+    /** Returns the file, which is now that of another process, and is not locked. */
+    private static Path leaveAsIfKilled(LiveFile live, Path home) throws IOException {
+        Path left =
+                live.path().resolveSibling(live.path().getFileName().toString().replaceFirst("\\d+", "0"));
+        Files.move(live.path(), left);
         live.withdraw(home);
-        live.publish(home);
-        Files.write(live.path(), memory);
-        Files.writeString(Path.of(live.path() + ".lock"), home.toAbsolutePath().toString());
+        Files.writeString(home.resolve("live.path"), left.toString());
+        Files.writeString(Path.of(left + ".lock"), home.toAbsolutePath().toString());
+        return left;
     }
 
     private static Path storeAndStopAll(StreamCluster cluster) {
