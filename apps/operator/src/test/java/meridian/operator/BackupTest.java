@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import meridian.backup.Names;
 import meridian.backup.place.Place;
 import meridian.client.Response;
 import meridian.core.view.TimelineView;
@@ -24,6 +25,7 @@ import meridian.platform.Setting;
 import meridian.platform.disk.DataFormat;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.TimelineCause;
+import meridian.stream.log.StreamSize;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -176,6 +178,36 @@ class BackupTest extends BackupScene {
         assertThat(refusal(cluster.directory(), "backup --to " + place)).contains("a place of its own");
         awaitHistory();
         assertThat(succeed("reconcile")).contains("no difference");
+    }
+
+    /** The venue had released that history for the sake of a snapshot that the backup has passed over. */
+    @Test
+    void aRestoredVenueKeepsTheStreamFromTheSnapshotThatItIsGiven() throws IOException {
+        create(layout().set(Setting.RETAIN_MESSAGES, 0).set(Setting.SEGMENT_MB, 1));
+        form();
+        Path place = home.resolve("backup");
+        Path relay = cluster.cluster().node("relay-1").directory();
+        while (StreamSize.of(relay).segments() < 2) {
+            deposit(1_000);
+        }
+        long passedOver = Long.parseLong(found("sequence (\\d+)", succeed("snapshot")));
+        long kept = deposit(1).get(0).sequence();
+        succeed("backup --to " + place);
+        succeed("snapshot");
+        cluster.venue().request(operator -> operator.setRetention(1));
+        Await.until(
+                "records to expire",
+                PATIENCE,
+                () -> Await.unless(status("relay-1").number("stream_oldest") > 1, "they are still kept"));
+        succeed("set-retention 1d");
+        succeed("backup --to " + place);
+        Files.delete(place.resolve(Names.ofSnapshot(passedOver)));
+        String hash = hashAt(kept);
+
+        Shell.succeed(home.resolve("copy"), "restore --from " + place);
+        startRestored(home.resolve("copy"));
+
+        assertThat(hashAt(kept)).isEqualTo(hash);
     }
 
     @Test

@@ -41,7 +41,10 @@ class LateStandbyTest {
             sites.startUntilReady(WEST);
             sites.succeed(WEST, "move west");
 
-            assertThat(sites.status("west-risk-1").number("archived_after")).isBetween(1L, kept);
+            assertThat(sites.status("west-risk-1").number("archived_after"))
+                    .isLessThan(kept)
+                    .as("with what no replay can make")
+                    .isEqualTo(sites.status("east-risk-1").number("archived_after"));
         }
     }
 

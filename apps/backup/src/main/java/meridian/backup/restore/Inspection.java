@@ -65,7 +65,8 @@ final class Inspection {
             });
         }
         stream.read(newest + 1, target, replay::apply);
-        Restored restored = new Restored(core, base, digest, retainFrom, replay.provedThrough());
+        // The venue may have released more, for the sake of a snapshot that the backup lacks.
+        Restored restored = new Restored(core, base, digest, Math.min(retainFrom, base + 1), replay.provedThrough());
         if (withHistory) {
             fetchOutput(base, core.control().storage().keepFromSecond(), restored.timelines());
         }

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,8 @@ import meridian.replica.peer.PeerClient;
 
 /**
  * Copies from other snapshotters the output that this one missed, by being wiped or long away, or that it has
- * found damaged. It sweeps from the newest
- * gap to the oldest, with one part of one file in flight. For the replica's thread; files are touched in the background.
+ * found damaged. The other site's are asked too, since no replay makes what a migration or a restore has brought.
+ * It sweeps from the newest gap to the oldest, with one part of one file in flight. For the replica's thread; files are touched in the background.
  */
 public final class ArchiveRefill {
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -60,8 +61,9 @@ public final class ArchiveRefill {
         this.room = room;
         this.peers = peers;
         this.replicaThread = replicaThread;
-        others = node.site().nodes(NodeRole.SNAPSHOTTER).stream()
+        others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(other -> other.id() != node.config().id())
+                .sorted(Comparator.comparing(other -> !other.sharesASiteWith(node.config())))
                 .toList();
         nextSweepNanos = node.clock().nanoTime();
         node.admin().counter("archive_chunks_copied", "Files of output copied from other snapshotters", () -> copied);
@@ -93,9 +95,10 @@ public final class ArchiveRefill {
         return Math.max(coreStart, stores.of(kind).throughSequence());
     }
 
-    /** Whether every other snapshotter has been asked for this gap, and had no sound copy. */
+    /** Whether every other snapshotter of this site has been asked for this gap, and had no sound copy. */
     boolean cannotFill(Span gap) {
         return others.stream()
+                .filter(node.config()::sharesASiteWith)
                 .allMatch(peer -> sought.getOrDefault(peer, List.of()).stream().anyMatch(each -> each.covers(gap)));
     }
 

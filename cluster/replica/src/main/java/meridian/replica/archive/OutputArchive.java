@@ -91,6 +91,7 @@ public final class OutputArchive {
                 "archived_after",
                 "The archive has no gap after this record",
                 () -> store.holdings().gaplessAfter(archive.coreStart));
+        admin.fact("archive_expired_through", store.holdings()::expiredThrough);
         admin.gauge("archive_bytes", "The size of the archived responses and reports", store.holdings()::bytes);
         admin.gauge(
                 "market_data_bytes",

@@ -1,5 +1,6 @@
 package meridian.operator.cli.nodes;
 
+import meridian.operator.cluster.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ public final class MoveCommand extends WitnessChanger {
                         .toList(),
                 PATIENCE,
                 () -> {});
-        awaitArchives(cluster, site);
+        awaitArchives(cluster);
         venue().operator().close(); // A wrong password must not leave the venue half moved.
 
         List<String> sequencers =
@@ -53,16 +54,29 @@ public final class MoveCommand extends WitnessChanger {
         return 0;
     }
 
-    /** A snapshotter is ready while it has yet to go back for a gap, and the venue's responses would be missing meanwhile. */
-    private void awaitArchives(Cluster cluster, ClusterConfig site) {
-        Await.until(
-                "the archives of " + siteName,
-                ARCHIVES_PATIENCE,
-                new WaitNotices(err()),
-                () -> cluster.statuses(site.nodes(NodeRole.SNAPSHOTTER)).stream()
-                        .filter(status -> !status.ready() || status.number("archive_replayable_gaps") > 0)
-                        .findFirst()
-                        .map(status -> status.name() + " still lacks responses that the venue keeps"));
+    /** A snapshotter is ready while it has yet to fill a gap, and the venue's responses would be missing meanwhile. */
+    private void awaitArchives(Cluster cluster) {
+        Await.until("the archives of " + siteName, ARCHIVES_PATIENCE, new WaitNotices(err()), () -> {
+            List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
+            return snapshotters.stream()
+                    .filter(status -> status.node().site().equals(siteName))
+                    .filter(status -> !status.ready()
+                            || status.number("archive_replayable_gaps") > 0
+                            || snapshotters.stream().anyMatch(other -> couldCopy(status, other)))
+                    .findFirst()
+                    .map(status -> status.name() + " still lacks responses that the venue keeps");
+        });
+    }
+
+    private static boolean couldCopy(NodeStatus snapshotter, NodeStatus from) {
+        return from.ready()
+                && snapshotter.number("archived_after")
+                        > Math.max(
+                                from.number("archived_after"),
+                                snapshotter
+                                        .json()
+                                        .path("archive_expired_through")
+                                        .asLong(Long.MAX_VALUE));
     }
 
     private void awaitSessions(Cluster cluster) {
