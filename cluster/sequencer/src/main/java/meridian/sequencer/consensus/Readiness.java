@@ -1,6 +1,9 @@
 package meridian.sequencer.consensus;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.RelayCheck;
@@ -26,6 +29,7 @@ public final class Readiness {
     private final Applier applier;
     private final Forks forks;
     private final RelayCheck relays;
+    private final Continuity continuity;
 
     Readiness(
             Node node,
@@ -37,7 +41,9 @@ public final class Readiness {
             Backlog backlog,
             Applier applier,
             Forks forks,
-            RelayCheck relays) {
+            RelayCheck relays,
+            Continuity continuity) {
+        this.continuity = continuity;
         this.node = node;
         this.raft = raft;
         this.guard = guard;
@@ -51,10 +57,10 @@ public final class Readiness {
     }
 
     public Optional<String> whyNotServing() {
-        String shortfall = relays.findingFor(raft.last())
-                .flatMap(RelayCheck.Finding::shortfall)
+        String shortfall = relays.findingFor(raft.last()).stream()
+                .flatMap(found -> Stream.concat(found.shortfall().stream(), found.silence().stream()))
                 .map(text -> "; " + text)
-                .orElse("");
+                .collect(Collectors.joining());
         // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
         Optional<String> doubt = forks.doubt();
         return whatItWaitsFor()
@@ -63,10 +69,25 @@ public final class Readiness {
                         .orElse(reason + shortfall));
     }
 
+    /** Until it is in the timeline, stopping the next member could begin another. */
     private Optional<String> whatItHasMissed() {
-        return backlog.isClearedAt(applier.appliedIndex())
+        return backlog.isClearedAt(applier.appliedIndex()) && continuity.isInTimeline()
                 ? Optional.empty()
                 : Optional.of("catching up with what was sequenced while it was away");
+    }
+
+    /** By the leader's word if it is heard, since a member may never be sent its own removal. */
+    public List<Integer> voters() {
+        return leadingPeer(raft.term())
+                .map(Report::membership)
+                .orElseGet(raft::membership)
+                .voters();
+    }
+
+    private Optional<Report> leadingPeer(long term) {
+        return survey.reportsSince(node.clock().nanoTime() - Consensus.FRESH_NANOS).stream()
+                .filter(peer -> peer.is(Flag.LEADS) && peer.term() >= term)
+                .findFirst();
     }
 
     private Optional<String> whatItWaitsFor() {
@@ -75,9 +96,7 @@ public final class Readiness {
             return Optional.of("opening its Raft log");
         }
         int self = node.config().id();
-        Optional<Report> leader = survey.reportsSince(node.clock().nanoTime() - Consensus.FRESH_NANOS).stream()
-                .filter(peer -> peer.is(Flag.LEADS) && peer.term() >= ratis.term())
-                .findFirst();
+        Optional<Report> leader = leadingPeer(ratis.term());
         if (leader.isPresent() && !leader.get().membership().contains(self)) {
             return Optional.of("not a member: the leader's `members` action adds it");
         }
