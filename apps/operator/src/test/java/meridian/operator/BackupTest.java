@@ -207,7 +207,8 @@ class BackupTest extends BackupScene {
         Shell.succeed(home.resolve("copy"), "restore --from " + place);
         startRestored(home.resolve("copy"));
 
-        assertThat(hashAt(kept)).isEqualTo(hash);
+        assertThat(Shell.on(cluster.directory(), "hashes --replay --at " + kept).output())
+                .contains(hash);
     }
 
     @Test

@@ -191,9 +191,9 @@ class TimelineTest {
             String best = cluster.leader();
             cluster.followers().forEach(cluster::crash);
             // It logs ticks until then, so its log is the best.
-cluster.await("it to step down", () -> cluster.gauge(best, "leader") == 0);
-cluster.crash(best);
-Files.delete(cluster.directory(best).resolve("timelines"));
+            cluster.await("it to step down", () -> cluster.gauge(best, "leader") == 0);
+            cluster.crash(best);
+            Files.delete(cluster.directory(best).resolve("timelines"));
             FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory(best)));
 
             try (LiveNode relay = cluster.startRelay("relay-1")) {

@@ -1,5 +1,7 @@
 package meridian.sequencer.rejoin;
 
+import static meridian.platform.Node.TERMS_PER_PROMOTION;
+
 import java.nio.ByteBuffer;
 import meridian.stream.block.HistoryEnd;
 
@@ -7,9 +9,6 @@ import meridian.stream.block.HistoryEnd;
 public record Position(long term, long index) implements Comparable<Position> {
     /** The end of an empty log. */
     public static final Position NONE = new Position(0, -1);
-
-    /** So many that no leader of a superseded site has a later term than the new site's first. */
-    public static final long TERMS_PER_PROMOTION = 1_000_000_000L;
 
     private static final long TERMS_PER_TIMELINE = 100_000;
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.sequencer.apply.Checkpoint;
@@ -69,7 +70,7 @@ public record Promotion(long timelineId, long lastSequence, long index) {
                     Timelines.nameOf(timelineId) + " is not the ID of a promotion's timeline");
         }
         return new Checkpoint(
-                new Position(state.timelines().promotions() * Position.TERMS_PER_PROMOTION, index),
+                new Position(state.timelines().promotions() * Node.TERMS_PER_PROMOTION, index),
                 Membership.of(site.nodes(NodeRole.SEQUENCER).stream()
                         .map(NodeConfig::id)
                         .toList()),

@@ -1,6 +1,5 @@
 package meridian.operator.cli.nodes;
 
-import meridian.operator.cluster.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
 import meridian.operator.cluster.WaitNotices;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
