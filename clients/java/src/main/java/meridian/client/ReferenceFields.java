@@ -12,10 +12,16 @@ record ReferenceFields(long number, String text) {
         return new ReferenceFields(number, "");
     }
 
-    /** A text that is too long for its field goes as its number. */
+    /** Sent as its number, a longer text would be carried out again whenever somebody retyped it. */
     static ReferenceFields of(String text) {
         long number = References.of(text);
-        return text.length() > TEXT_BYTES ? of(number) : new ReferenceFields(0, text);
+        if (text.length() > TEXT_BYTES) {
+            throw new IllegalArgumentException(
+                    "a transfer's reference can have at most " + TEXT_BYTES + " characters, and this one has "
+                            + text.length() + ". If an earlier release may have sent it, give its number " + number
+                            + " instead, which is paid only once");
+        }
+        return new ReferenceFields(0, text);
     }
 
     /** The text is the last field, and a request costs allowance by its length. */

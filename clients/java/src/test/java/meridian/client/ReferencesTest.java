@@ -30,6 +30,16 @@ class ReferencesTest {
                 .withMessageContaining("blank");
     }
 
+    @Test
+    void aTextThatTheVenueCouldNotCompareIsRefusedWithItsNumber() {
+        String longest = "wire-" + "a".repeat(123);
+        assertThat(ReferenceFields.of(longest).text()).isEqualTo(longest);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ReferenceFields.of(longest + "a"))
+                .withMessageContainingAll("at most 128", " " + References.of(longest + "a") + " ");
+    }
+
     /** As from a script's unset variable. */
     @Test
     void blankTextIsRefused() {
