@@ -171,6 +171,7 @@
       <validValue name="None" sinceVersion="5">0</validValue>
       <validValue name="AccessEnded" sinceVersion="5">1</validValue>
       <validValue name="Superseded" sinceVersion="5">2</validValue>
+      <validValue name="HistoryLost" sinceVersion="5">3</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -495,6 +496,7 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int16"/>
     <field name="status" id="3" type="InstrumentStatus"/>
+    <field name="expectedStatus" id="4" type="uint8" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="StartAuction" id="44" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -612,6 +614,7 @@
     <field name="accountId" id="2" type="int32"/>
     <field name="maxOpenOrders" id="3" type="int32"/>
     <field name="maxIcebergs" id="4" type="int32"/>
+    <field name="unchanged" id="5" type="uint8" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="AmendSession" id="39" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -620,6 +623,7 @@
     <field name="ordersPerSecond" id="4" type="int32"/>
     <field name="burst" id="5" type="int32"/>
     <field name="firmBps" id="6" type="int16"/>
+    <field name="unchanged" id="7" type="uint8" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="FreezeWithdrawals" id="45" sinceVersion="3">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -695,6 +699,7 @@
     <field name="token" id="2" type="int64"/>
     <field name="logon" id="3" type="int64"/>
     <field name="expected" id="4" type="int64"/>
+    <field name="toldOfLoss" id="5" type="Flag" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="NodeAction" id="67">
     <field name="requestedAt" id="1" type="int64"/>

@@ -282,10 +282,21 @@ public abstract class OperatorRequests {
     }
 
     public CompletableFuture<Response.Done> setInstrumentStatus(int instrumentId, InstrumentStatus status) {
+        return changeStatus(instrumentId, status, (short) 0);
+    }
+
+    /** Is rejected with {@code StaleAmendment} unless the book has the expected status. It needs cluster version 5. */
+    public CompletableFuture<Response.Done> setInstrumentStatus(
+            int instrumentId, InstrumentStatus status, InstrumentStatus expected) {
+        return changeStatus(instrumentId, status, expected.value());
+    }
+
+    private CompletableFuture<Response.Done> changeStatus(int instrumentId, InstrumentStatus status, short expected) {
         return call(buffer -> new SetInstrumentStatusEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .instrumentId(int16(instrumentId))
-                .status(status));
+                .status(status)
+                .expectedStatus(expected));
     }
 
     /**
@@ -374,23 +385,37 @@ public abstract class OperatorRequests {
 
     /** It cancels no order, even if the account has more. */
     public CompletableFuture<Response.Done> amendAccount(int accountId, int maxOpenOrders, int maxIcebergs) {
+        return amendAccount(accountId, maxOpenOrders, maxIcebergs, (short) 0);
+    }
+
+    /** Leaves the terms that are {@link meridian.protocol.Unchanged} as they then are. That needs cluster version 5. */
+    public CompletableFuture<Response.Done> amendAccount(
+            int accountId, int maxOpenOrders, int maxIcebergs, short unchanged) {
         return call(buffer -> new AmendAccountEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .maxOpenOrders(maxOpenOrders)
-                .maxIcebergs(maxIcebergs));
+                .maxIcebergs(maxIcebergs)
+                .unchanged(unchanged));
     }
 
     /** The session stays logged in, and has its whole burst again. */
     public CompletableFuture<Response.Done> amendSession(
             int sessionId, boolean cancelOnDisconnect, int ordersPerSecond, int burst, int firmBps) {
+        return amendSession(sessionId, cancelOnDisconnect, ordersPerSecond, burst, firmBps, (short) 0);
+    }
+
+    /** Leaves the terms that are {@link meridian.protocol.Unchanged} as they then are. That needs cluster version 5. */
+    public CompletableFuture<Response.Done> amendSession(
+            int sessionId, boolean cancelOnDisconnect, int ordersPerSecond, int burst, int firmBps, short unchanged) {
         return call(buffer -> new AmendSessionEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .sessionId(sessionId)
                 .cancelOnDisconnect(flag(cancelOnDisconnect))
                 .ordersPerSecond(ordersPerSecond)
                 .burst(burst)
-                .firmBps(int16(firmBps)));
+                .firmBps(int16(firmBps))
+                .unchanged(unchanged));
     }
 
     public CompletableFuture<Response.Done> blockAccount(int accountId, boolean blocked) {

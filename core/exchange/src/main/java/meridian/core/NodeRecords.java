@@ -111,7 +111,8 @@ final class NodeRecords {
                     ClearingLogonDecoder.resetsEncodingOffset(), ClearingLogonDecoder.firstUnseenEncodingOffset());
             input.zeroIfAbsent(ClearingLogonDecoder.firstUnseenEncodingOffset(), ClearingLogonDecoder.BLOCK_LENGTH);
             admin.firms().onLogon(clearingLogon);
-        } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.BLOCK_LENGTH)) {
+        } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.toldOfLossEncodingOffset())) {
+            input.zeroIfAbsent(ClearingResumeDecoder.toldOfLossEncodingOffset(), ClearingResumeDecoder.BLOCK_LENGTH);
             admin.firms().onResume(clearingResume);
         } else if (!input.isWhole(NodeActionDecoder.TEMPLATE_ID, NodeActionDecoder.BLOCK_LENGTH)
                 && !input.isWhole(RejectionVoteDecoder.TEMPLATE_ID, RejectionVoteDecoder.BLOCK_LENGTH)) {

@@ -296,11 +296,12 @@ final class Routes {
                 SetLimitsDecoder.BLOCK_LENGTH,
                 new SetLimitsDecoder()::wrap,
                 markets::onSetLimits);
-        operator(
+        routeExtended(
                 SetInstrumentStatusDecoder.TEMPLATE_ID,
+                SetInstrumentStatusDecoder.expectedStatusEncodingOffset(),
                 SetInstrumentStatusDecoder.BLOCK_LENGTH,
-                new SetInstrumentStatusDecoder()::wrap,
-                markets::onSetStatus);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new SetInstrumentStatusDecoder()::wrap), markets::onSetStatus));
         operator(
                 StartAuctionDecoder.TEMPLATE_ID,
                 StartAuctionDecoder.BLOCK_LENGTH,
@@ -314,16 +315,18 @@ final class Routes {
                 AmendInstrumentDecoder.BLOCK_LENGTH,
                 new AmendInstrumentDecoder()::wrap,
                 amendments::onAmendInstrument);
-        operator(
+        routeExtended(
                 AmendAccountDecoder.TEMPLATE_ID,
+                AmendAccountDecoder.unchangedEncodingOffset(),
                 AmendAccountDecoder.BLOCK_LENGTH,
-                new AmendAccountDecoder()::wrap,
-                members::onAmendAccount);
-        operator(
+                bit(SessionKind.Operator),
+                withDone(input.bind(new AmendAccountDecoder()::wrap), members::onAmendAccount));
+        routeExtended(
                 AmendSessionDecoder.TEMPLATE_ID,
+                AmendSessionDecoder.unchangedEncodingOffset(),
                 AmendSessionDecoder.BLOCK_LENGTH,
-                new AmendSessionDecoder()::wrap,
-                members::onAmendSession);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new AmendSessionDecoder()::wrap), members::onAmendSession));
     }
 
     private void routeAccountTerms(AccountTerms terms) {

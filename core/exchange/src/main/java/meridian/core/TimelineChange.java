@@ -50,5 +50,8 @@ final class TimelineChange {
                 id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
         admin.firms().onTimelineStarted();
+        if (state.version.active() >= 5) {
+            state.timers.runOutBefore(state.venue.nowNanos());
+        }
     }
 }

@@ -16,6 +16,7 @@ import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.StartAuctionEncoder;
+import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 
 class AuctionsTest {
@@ -177,6 +178,43 @@ class AuctionsTest {
 
         assertThat(buyer.size()).isEqualTo(2_400);
         assertThat(carol.on(PERPETUAL).size()).isEqualTo(200);
+        assertThat(status(PERPETUAL)).isEqualTo(InstrumentStatus.Open);
+    }
+
+    @Test
+    void aPostOnlyOrderThatIsReducedUnderRulesOneIsStillTheMaker() {
+        send.alive(Sender.NODE, 2);
+        send.activate(1, SPOT);
+        exchange.expectOperator("done");
+        long bid = alice.buys(5).with(TimeInForce.PostOnly).at(100);
+        bob.sells(5).at(100);
+        alice.replaces(bid, 4, 100);
+
+        endTheAuction();
+
+        alice.hears("filled #1: 4 at 100 as Maker, 0 open, fee 0");
+    }
+
+    /** Carol's bid would pass the limit. Bob's ask then still crosses Dave's, which closes, but only below the price. */
+    @Test
+    void theLimitOnOpenInterestBringsNoSecondPrice() {
+        Trader dave = exchange.trader(PERPETUAL, 10_000_000);
+        alice.on(PERPETUAL).buys(10).at(100);
+        dave.sells(10).at(100);
+        endTheAuction();
+        send.setStatus(PERPETUAL, InstrumentStatus.Halted);
+        reopenTheVenue();
+        alice.on(PERPETUAL).buys(2).at(103);
+        bob.on(PERPETUAL).sells(7).at(98);
+        carol.on(PERPETUAL).buys(5).at(102);
+        dave.buys(5).at(99);
+        dave.hears("accepted #2: Buy 5 at 99");
+        send.setLimits(PERPETUAL, 0, 12, 12);
+
+        endTheAuction();
+
+        bob.hears("filled #1: 2 at 100 as Taker, 5 open, fee 0", "cancelled #1: 5 Unfilled");
+        exchange.expectBids(PERPETUAL, level(5, 99));
         assertThat(status(PERPETUAL)).isEqualTo(InstrumentStatus.Open);
     }
 

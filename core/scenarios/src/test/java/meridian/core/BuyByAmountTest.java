@@ -57,6 +57,25 @@ class BuyByAmountTest {
         buyer.isRefused(RejectReason.InvalidField);
     }
 
+    /** A unit costs a tenth of its price, so every execution here is rounded up. */
+    @Test
+    void itSpendsNoMoreThanItsAmountOnIcebergsOfAFractionalBook() {
+        for (long amount = 60; amount < 200; amount++) {
+            Exchange fractional =
+                    Exchange.bitcoin(listing -> listing.priceDecimals((short) 3).referencePrice(101));
+            Trader maker = fractional.trader(SPOT, 1);
+            Trader buyer = fractional.trader(SPOT, 1_000_000);
+            fractional.send.deposit(maker.account(), Exchange.COINS, 1_000_000);
+            for (int count = 0; count < 5; count++) {
+                maker.sells(4).showing(1).at(101);
+            }
+
+            buy(buyer, amount);
+
+            assertThat(1_000_000 - buyer.margin().equity()).isBetween(amount - 11, amount);
+        }
+    }
+
     private static void buy(Trader buyer, long amount) {
         buyer.buys(0).extended(order -> order.quoteAmount(amount)).atMarket();
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Maker;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.Channel;
@@ -20,6 +21,7 @@ import meridian.protocol.PasswordMark;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.ClearingLogonEncoder;
+import meridian.protocol.sbe.ClearingResumeEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.FixOrderReportDecoder;
 import meridian.protocol.sbe.FixRequestEncoder;
@@ -34,6 +36,7 @@ import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TimelineCause;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,10 +96,14 @@ class FixRequestsTest {
     }
 
     @Test
-    void allNamesOfAnOrderAreForgottenInTime() {
+    void allNamesOfAnOrderAreForgottenOnceEnoughOthersHaveFollowed() {
         buy("a", 5, 98);
         replace("b", "a", 6, 97);
         cancel("c", "b");
+        for (int count = 0; count < 4_096; count++) {
+            buy("later" + count, 1, 98);
+            cancel("c", "later" + count);
+        }
         for (int second = 0; second <= 301; second++) {
             send.advance(SECONDS.toNanos(1));
             send.tick();
@@ -182,6 +189,39 @@ class FixRequestsTest {
         hears("Accepted b/: 0 filled and 5 open of 5, refusal 0");
         reset(logon + 1, mark);
         hears("logon Yes: received 0, origin 5");
+    }
+
+    @Test
+    void aQuoteIsReportedFromItsEntryToItsWithdrawal() {
+        Maker.of(alice).quotes("5@99", "");
+        hears("Accepted /: 0 filled and 5 open of 5, refusal 0");
+        bob.sells(2).at(99);
+        Maker.of(alice).quotes("1@99", "");
+        hears("Replaced /: 2 filled and 1 open of 3, refusal 0");
+        Maker.of(alice).quotes("", "");
+        hears("Cancelled /: 2 filled and 0 open of 3, refusal 0");
+    }
+
+    @Test
+    void afterALossNoResetIsAcceptedUntilItsEngineHasBeenTold() {
+        long mark = PasswordMark.of(exchange.core.session(alice.session()).credential());
+        send.startTimeline(7, TimelineCause.ColdStart);
+        reset(Long.MAX_VALUE, mark);
+        hears("logon Yes: received 0, origin 1");
+
+        send.startTimeline(8, TimelineCause.Restored);
+        for (int timeline = 9; timeline <= 10; timeline++) {
+            reset(Long.MAX_VALUE, mark);
+            hears("logon No: received 0, origin 1");
+            send.startTimeline(timeline, TimelineCause.ColdStart);
+        }
+        send.write(new ClearingResumeEncoder()::wrapAndApplyHeader)
+                .sessionId(alice.session())
+                .toldOfLoss(Flag.Yes);
+        send.service(Sender.NODE);
+
+        reset(Long.MAX_VALUE, mark);
+        hears("logon Yes: received 0, origin 4");
     }
 
     private void reset(long firstUnseen, long passwordMark) {

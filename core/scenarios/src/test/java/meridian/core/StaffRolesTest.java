@@ -96,6 +96,21 @@ class StaffRolesTest {
         send.request(sender);
     }
 
+    @Test
+    void supervisionRevokesAKeyButCannotBringItBack() {
+        int key = exchange.session(alice.account(), SPOT, session -> session.keyNonce(7))
+                .session();
+        setRoles(OPERATOR, CLERK, StaffRole.SUPERVISION.bit);
+        send.write(new DisableSessionEncoder()::wrapAndApplyHeader)
+                .sessionId(key)
+                .disabled(Flag.Yes);
+        expect("done");
+        send.write(new DisableSessionEncoder()::wrapAndApplyHeader)
+                .sessionId(key)
+                .disabled(Flag.No);
+        expectRefusal();
+    }
+
     private void withdrawal(int account) {
         send.write(new WithdrawEncoder()::wrapAndApplyHeader)
                 .accountId(account)

@@ -7,6 +7,7 @@ import static meridian.core.fixture.Exchange.SPOT;
 import static meridian.core.fixture.Exchange.level;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
@@ -206,6 +207,39 @@ class StopsTest {
         send.setStatus(PERPETUAL, InstrumentStatus.Delisted);
         send.tick();
         alice.hears("cancelled #2: 1 Delisted", "cancelled #3: 2 Delisted");
+    }
+
+    @Test
+    void aPlainOrderToTakeProfitMakesWayForAStopLimit() {
+        alice.sells(10).at(110);
+        alice.buys(1).at(90);
+        alice.sells(10).reduceOnly().stop(98).at(97);
+        bob.buys(10).at(97);
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears(
+                "cancelled #2: 10 ReduceOnly",
+                "triggered #4: 10 at 97, refusal 0",
+                "filled #4: 10 at 97 as Taker, 0 open, fee 0");
+        exchange.expectBids(PERPETUAL, level(1, 90));
+    }
+
+    @Test
+    void itMakesWayForAStopAtMarketOnlyIfThatWouldBeRefused() {
+        Trader lean = exchange.trader(PERPETUAL, 200);
+        bob.sells(10).at(100);
+        lean.buys(10).at(100);
+        for (Trader each : List.of(alice, lean)) {
+            exchange.session(each.account(), PERPETUAL, session -> {}).sells(10).at(110);
+            each.sells(10).reduceOnly().stop(98).atMarket();
+        }
+        bob.buys(20).at(97);
+
+        send.index(PERPETUAL, 98);
+
+        assertThat(List.of(alice.size(), lean.size())).containsOnly(0L);
+        exchange.expectAsks(PERPETUAL, level(10, 110));
     }
 
     private void moveTrigger(long orderRef, long trigger) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
@@ -27,6 +28,7 @@ import meridian.protocol.sbe.OrderStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,10 +36,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TagsTest {
     private static final long SECOND = 1_000_000_000;
 
-    private final Exchange exchange = new Exchange(2);
-    private final Trader alice = exchange.trader(SPOT, 1_000_000);
+    private Exchange exchange = new Exchange(2);
+    private Trader alice = exchange.trader(SPOT, 1_000_000);
     private final Trader alicesOther = exchange.session(alice.account(), SPOT, session -> {});
-    private final Trader bob = exchange.trader(SPOT, 1_000_000);
+    private Trader bob = exchange.trader(SPOT, 1_000_000);
 
     @Test
     void aRepeatFromAnySessionNamesTheFirstOrderEvenOnAHaltedBook() {
@@ -55,7 +57,10 @@ class TagsTest {
     }
 
     @Test
-    void aTagOutlivesItsOrderByTwoMinutesInWhichTheVenueRuns() {
+    void underVersionFourATagOutlivesItsOrderByTwoMinutesInWhichTheVenueRuns() {
+        exchange = Exchange.foundedOn(4);
+        alice = exchange.trader(SPOT, 1_000_000);
+        bob = exchange.trader(SPOT, 1_000_000);
         bob.sells(2).at(100);
         alice.buys(5).tagged("a").atMarket();
         exchange.send.advance(3_600 * SECOND);
@@ -205,6 +210,45 @@ class TagsTest {
         exchange.send.request(Sender.OPERATOR);
 
         assertThat(exchange.core.session(99).readOnly()).isTrue();
+    }
+
+    @Test
+    void aStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders() throws IOException {
+        bob.sells(10).at(100);
+        alice.buys(5).tagged("a").atMarket();
+        long orderId = exchange.send.sequence();
+        tickFor(125);
+        exchange.goOnBesideACopy();
+        for (int count = 0; count <= 4_096; count++) {
+            alicesOther
+                    .buys(1)
+                    .with(TimeInForce.ImmediateOrCancel)
+                    .tagged("b" + count)
+                    .at(99);
+        }
+        tickFor(250);
+        exchange.goOnBesideACopy();
+
+        alice.buys(5).tagged("a").atMarket();
+
+        alice.hears("rejected: DuplicateTag " + orderId);
+        assertThat(tagged(exchange.core, "b0")).isNull();
+        assertThat(tagged(exchange.core, "b1")).isNotNull();
+    }
+
+    /** A heap of 1 MB keeps 102. */
+    @Test
+    void whenTheVenueCanKeepNoMoreTheSessionWithMostLosesItsOldest() {
+        alice.cancels(alice.buys(5).tagged("a").at(99));
+        for (int count = 0; count < 110; count++) {
+            alicesOther.cancels(alicesOther.buys(1).tagged("b" + count).at(99));
+        }
+        exchange.send.alive(Sender.NODE, 2, 1);
+
+        tickFor(125);
+
+        assertThat(Stream.of("a", "b8", "b9").filter(tag -> tagged(exchange.core, tag) != null))
+                .containsExactly("a", "b9");
     }
 
     private void cancel(Trader sender, Consumer<CancelAccountOrderEncoder> name) {

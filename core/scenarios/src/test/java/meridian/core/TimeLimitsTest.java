@@ -11,6 +11,7 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Maker;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
+import meridian.protocol.Channel;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.NodeAliveEncoder;
@@ -19,6 +20,7 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimeLimitsTest {
     private static final long SECOND = 1_000_000_000;
@@ -168,6 +170,18 @@ class TimeLimitsTest {
         exchange.expectOperator("done");
         exchange.expectAsks(SPOT, level(3, 103));
         assertThat(Cores.copy(exchange.core).stateHash()).isEqualTo(exchange.core.stateHash());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "TO4: going back to version 3 ends a protection without a word",
+            withExceptions = AssertionError.class)
+    void aRollbackTellsTheOwnerOfAProtection() {
+        Maker.of(alice).protects(1_000, 5, 0);
+
+        setVersion(3);
+
+        assertThat(exchange.heard(Channel.RESPONSE, alice.session())).isNotEmpty();
     }
 
     private Trader.Ticket expiring(Trader.Ticket order, long afterNanos) {

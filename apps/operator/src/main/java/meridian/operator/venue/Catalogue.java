@@ -21,7 +21,8 @@ public record Catalogue(ReferenceData reference) {
 
     /** For a command that needs only a listing's fixed terms, and so need not wait for risk replicas that are behind. */
     public static <T> T lookUp(Venue venue, Function<Catalogue, T> terms) {
-        Catalogue ofAnyAge = new Catalogue(venue.query(QueryClient::referenceOfAnyAge));
+        Catalogue ofAnyAge =
+                new Catalogue(venue.query(client -> client.onlyListings().referenceOfAnyAge()));
         try {
             return terms.apply(ofAnyAge);
         } catch (OperatorException mayBeNew) {

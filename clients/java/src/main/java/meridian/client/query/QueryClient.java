@@ -33,6 +33,7 @@ import meridian.protocol.sbe.SessionReportDecoder;
 import meridian.protocol.sbe.TransferQueryEncoder;
 import meridian.protocol.sbe.TransferReportDecoder;
 import meridian.protocol.sbe.VenueQueryEncoder;
+import meridian.protocol.soup.LoginRequest;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -78,6 +79,7 @@ public final class QueryClient extends SoupReplicaConnection {
     private Supplier<MessageEncoderFlyweight> query;
     private Replies replies;
     private RefusalReason refusal;
+    private String sessionName = LoginRequest.SCOUTING;
 
     public QueryClient(
             ClientNetwork network, Clock clock, List<InetSocketAddress> replicas, int sessionId, String password) {
@@ -100,6 +102,17 @@ public final class QueryClient extends SoupReplicaConnection {
     public QueryClient atLeast(long sequence) {
         minSequence = Math.max(minSequence, sequence);
         return this;
+    }
+
+    /** Before its first query. It can then ask only for reference data, but can log in even while the replicas are far behind the venue. */
+    public QueryClient onlyListings() {
+        sessionName = LoginRequest.LISTINGS;
+        return this;
+    }
+
+    @Override
+    protected LoginRequest loginRequest(String name, String secret) {
+        return new LoginRequest(name, secret, sessionName, 0);
     }
 
     /** Whether it has given up, because the password is wrong or the session is disabled. */

@@ -17,10 +17,12 @@ public final class AccountTerms {
     private static final int MAX_SUB_ACCOUNTS = 100;
 
     private final State state;
+    private final AccountBlocks blocks;
     private final Account account;
     private final Account parent;
 
-    AccountTerms(State state) {
+    AccountTerms(State state, AccountBlocks blocks) {
+        this.blocks = blocks;
         this.state = state;
         account = new Account(state.accounts);
         parent = new Account(state.accounts);
@@ -79,6 +81,7 @@ public final class AccountTerms {
         account.open(id, parent.clearingSession(), parent.maxOpenOrders(), parent.maxIcebergs());
         account.setFeeTier(parent.feeTier());
         state.subAccounts.add(parent.id(), id);
+        blocks.followParent(id);
         return null;
     }
 

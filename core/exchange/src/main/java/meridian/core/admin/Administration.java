@@ -25,7 +25,7 @@ public record Administration(
                 markets,
                 new Amendments(state, markets, output),
                 members,
-                new AccountTerms(state),
+                new AccountTerms(state, members.blocks),
                 firms,
                 new Treasury(state, margin, trading.cover(), trading.accountUpdates(), output.responses().breach),
                 new Control(state, members),

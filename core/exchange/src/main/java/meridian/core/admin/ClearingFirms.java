@@ -8,6 +8,7 @@ import meridian.core.state.State;
 import meridian.core.wire.ClearingReports;
 import meridian.protocol.Credential;
 import meridian.protocol.PasswordMark;
+import meridian.protocol.StreamHistory;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.Flag;
@@ -98,7 +99,7 @@ public final class ClearingFirms {
         boolean isInTurn =
                 !isTraders || logon.msgSeqNum() > session.received(); // Or its orders would be asked for again.
         LogonBar bar = barTo(logon);
-        boolean accepted = bar == LogonBar.None
+        boolean accepted = (bar == LogonBar.None || (bar == LogonBar.HistoryLost && !resets))
                 && isValid(compId)
                 && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
         if (accepted) {
@@ -129,7 +130,13 @@ public final class ClearingFirms {
         if (opened.isDisabled() || logon.passwordMark() != PasswordMark.of(state.logins.credential(session.id()))) {
             return LogonBar.AccessEnded;
         }
-        return session.logon() >= logon.firstUnseen() ? LogonBar.Superseded : LogonBar.None;
+        if (session.logon() >= logon.firstUnseen()) {
+            return LogonBar.Superseded;
+        }
+        // A trader's numbers cannot show what it has seen, since it may have reset them in what was lost.
+        return opened.speaksFix() && state.fixOrigins.firstLostReport(session.id()) != 0
+                ? LogonBar.HistoryLost
+                : LogonBar.None;
     }
 
     /** A connection that has lost the session may still pass on a rejection, since no engine would send that again. */
@@ -148,20 +155,33 @@ public final class ClearingFirms {
     }
 
     public void onResume(ClearingResumeDecoder resume) {
-        if (!find(resume.sessionId()) || resume.logon() != session.logon()) {
+        if (!find(resume.sessionId())) {
             return;
         }
+        if (resume.toldOfLoss() == Flag.Yes) {
+            state.fixOrigins.setFirstLostReport(session.id(), 0);
+        } else if (resume.logon() == session.logon()) {
+            onExpected(resume);
+        }
+    }
+
+    private void onExpected(ClearingResumeDecoder resume) {
         if (session.resumeLimit() == 0 && resume.expected() > session.logon()) {
             session.setResumeLimit(session.logon(), NO_TIMELINE);
         } else if (resume.expected() <= session.resumeLimit()) {
             session.setResumeLimit(0, 0);
+            state.fixOrigins.setFirstLostReport(session.id(), 0);
         }
         reports.numberReserved(session, resume.token());
     }
 
     /** Nothing here shows whether the timeline before went further than this one knows, so each engine must say where it is. */
     public void onTimelineStarted() {
+        boolean followsALoss = state.timelines.followsALoss(state.timelines.current());
         for (int id = 1; id <= state.sessions.highestRow(); id++) {
+            if (followsALoss) {
+                oweNoticeOfLoss(id);
+            }
             limitResuming(id);
         }
     }
@@ -190,7 +210,20 @@ public final class ClearingFirms {
             // The engine may have counted the Logout that refused its first Logon.
             reports.numberReserved(session.moveTo(logon.sessionId()), 0);
         }
+        if (state.logins.firstInDoubt(logon.sessionId()) != StreamHistory.NO_DOUBT) {
+            oweNoticeOfLoss(logon.sessionId()); // Its first Logon may be among what was lost.
+        }
         onSessionOpened(logon.sessionId());
+    }
+
+    /** It drops the limit of a mere restart, which the engine may have passed in what was lost. That would have it void reports that stand. */
+    private void oweNoticeOfLoss(int id) {
+        if (state.version.active() >= 5 && find(id) && state.fixOrigins.firstLostReport(id) == 0) {
+            state.fixOrigins.setFirstLostReport(id, firm.moveTo(session.firm()).lastReportNumber() + 1);
+            if (session.reportsKept() != NO_TIMELINE) {
+                session.setResumeLimit(0, 0);
+            }
+        }
     }
 
     private boolean findClearing(int id) {

@@ -119,6 +119,10 @@ public final class Markets {
         if (instrument.status() == InstrumentStatus.Delisted) {
             return RejectReason.InstrumentNotOpen;
         }
+        if (request.expectedStatus() != 0
+                && request.expectedStatus() != instrument.status().value()) {
+            return RejectReason.StaleAmendment;
+        }
         if (request.status() == InstrumentStatus.Open && instrument.isCrossed()) {
             return RejectReason.BookCrossed;
         }

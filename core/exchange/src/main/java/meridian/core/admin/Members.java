@@ -1,6 +1,7 @@
 package meridian.core.admin;
 
 import static meridian.core.admin.Markets.within;
+import static meridian.protocol.Unchanged.choose;
 
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
@@ -43,6 +44,8 @@ public final class Members {
     private static final int MAX_ICEBERGS = 20_000;
     private static final int MAX_FIRM_BPS = 9_000;
 
+    final AccountBlocks blocks;
+
     private final Version version;
     private final Venue venue;
     private final Accounts accounts;
@@ -75,6 +78,7 @@ public final class Members {
         this.session = new Session(sessions);
         this.firms = firms;
         this.cancels = cancels;
+        this.blocks = new AccountBlocks(state, cancels);
         this.listeners = state.listeners;
         this.updates = updates;
         this.responses = responses;
@@ -174,7 +178,9 @@ public final class Members {
         if (!allowsAccount(request.maxOpenOrders(), request.maxIcebergs())) {
             return RejectReason.InvalidField;
         }
-        account.setLimits(request.maxOpenOrders(), request.maxIcebergs());
+        account.setLimits(
+                choose(request.unchanged(), 0, account.maxOpenOrders(), request.maxOpenOrders()),
+                choose(request.unchanged(), 1, account.maxIcebergs(), request.maxIcebergs()));
         return null;
     }
 
@@ -189,8 +195,12 @@ public final class Members {
                 request.cancelOnDisconnect(), request.ordersPerSecond(), request.burst(), request.firmBps())) {
             return RejectReason.InvalidField;
         }
-        session.setLimits(request.cancelOnDisconnect() == Flag.Yes, request.ordersPerSecond(), request.burst());
-        session.setFirmBps(request.firmBps());
+        short unchanged = request.unchanged();
+        session.setLimits(
+                choose(unchanged, 0, session.cancelsOnDisconnect(), request.cancelOnDisconnect() == Flag.Yes),
+                choose(unchanged, 1, session.ordersPerSecond(), request.ordersPerSecond()),
+                choose(unchanged, 2, session.burst(), request.burst()));
+        session.setFirmBps(choose(unchanged, 3, session.firmBps(), (int) request.firmBps()));
         session.restoreAllowance(venue.nowNanos());
         return null;
     }
@@ -257,17 +267,7 @@ public final class Members {
     }
 
     public RejectReason onBlockAccount(BlockAccountDecoder request) {
-        if (!account.find(request.accountId())) {
-            return RejectReason.UnknownAccount;
-        }
-        if (!Input.isValid(request.blocked(), Flag.SBE_UNKNOWN)) {
-            return RejectReason.InvalidField;
-        }
-        account.setBlocked(request.blocked() == Flag.Yes);
-        if (request.blocked() == Flag.Yes) {
-            cancels.ofAccount(request.accountId(), CancelReason.AccountBlocked);
-        }
-        return null;
+        return blocks.onBlockAccount(request);
     }
 
     public boolean hasPassword(int sessionId, long mark) {

@@ -22,6 +22,7 @@ import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -61,6 +62,7 @@ public final class Staff {
     private final WithdrawDecoder withdraw;
     private final SetInstrumentStatusDecoder setStatus;
     private final OpenSessionDecoder openSession;
+    private final DisableSessionDecoder disable;
 
     /** {@code AmendSession} and {@code DisableSession} name their session in the same place. */
     private final ChangeCredentialDecoder change;
@@ -73,6 +75,7 @@ public final class Staff {
         withdraw = input.bind(new WithdrawDecoder()::wrap);
         setStatus = input.bind(new SetInstrumentStatusDecoder()::wrap);
         openSession = input.bind(new OpenSessionDecoder()::wrap);
+        disable = input.bind(new DisableSessionDecoder()::wrap);
         change = input.bind(new ChangeCredentialDecoder()::wrap);
     }
 
@@ -121,7 +124,8 @@ public final class Staff {
             case AmendSessionDecoder.TEMPLATE_ID -> ifForAMember(MEMBERS.bit);
             case ChangeCredentialDecoder.TEMPLATE_ID ->
                 change.sessionId() == sender ? ANY_ROLE : ifForAMember(MEMBERS.bit);
-            case DisableSessionDecoder.TEMPLATE_ID -> ifForAMember(MEMBERS.bit | SUPERVISION.bit);
+            case DisableSessionDecoder.TEMPLATE_ID ->
+                ifForAMember(revivesAKey() ? MEMBERS.bit : MEMBERS.bit | SUPERVISION.bit);
             case BlockAccountDecoder.TEMPLATE_ID, FreezeWithdrawalsDecoder.TEMPLATE_ID -> SUPERVISION.bit;
             case ActivateDecoder.TEMPLATE_ID,
                     SetVersionDecoder.TEMPLATE_ID,
@@ -132,6 +136,14 @@ public final class Staff {
                     SetRetentionDecoder.TEMPLATE_ID -> PLATFORM.bit;
             default -> ADMINISTRATOR;
         };
+    }
+
+    /** A key's secret cannot be changed, so to enable one again is to give access to whoever has had it. */
+    private boolean revivesAKey() {
+        return version.active() >= 5
+                && disable.disabled() == Flag.No
+                && named.find(disable.sessionId())
+                && logins.keyNonce(named.id()) != 0;
     }
 
     /** Whoever could set another operator's password would have that one's roles. */

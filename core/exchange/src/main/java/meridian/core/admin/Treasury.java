@@ -82,11 +82,19 @@ public final class Treasury {
             return refusal != null ? refusal : RejectReason.InvalidField;
         }
         refusal = checkOwnerCanPay(from, request.assetId(), request.amount());
+        if (refusal == null && !takeMemoryToReceive(to, request.assetId())) {
+            return RejectReason.VenueFull;
+        }
         if (refusal == null) {
             updates.credit(owner, request.assetId(), -request.amount(), ChangeCause.SubAccountTransfer, to);
             updates.credit(owner.moveTo(to), request.assetId(), request.amount(), ChangeCause.SubAccountTransfer, from);
         }
         return refusal;
+    }
+
+    private boolean takeMemoryToReceive(int account, int asset) {
+        boolean isNew = asset != Assets.MARGIN_ASSET && state.balances.balance(account, asset) == 0;
+        return !isNew || state.version.active() < 5 || state.footprint.addHolding();
     }
 
     public RejectReason onFreezeWithdrawals(FreezeWithdrawalsDecoder request) {

@@ -101,6 +101,11 @@ public final class Auction extends Cursor {
         set(PRICE, price);
     }
 
+    /** Since the count. */
+    public boolean hasExecuted() {
+        return is(EXECUTED);
+    }
+
     /** Returns how much had executed before, since the count. */
     public long addExecuted(long quantity) {
         return add(EXECUTED, quantity) - quantity;

@@ -168,4 +168,9 @@ public final class BookSide {
     private static int folded(long price) {
         return (int) (price ^ price >>> Integer.SIZE);
     }
+
+    /** Whether an order here gains another asset than cash. Whether its account has that balance already is not asked, since that would cost a cache miss. */
+    public boolean mayBringBalance() {
+        return opposite().heldAsset() != Assets.MARGIN_ASSET;
+    }
 }

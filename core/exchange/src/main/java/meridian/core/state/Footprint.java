@@ -55,12 +55,17 @@ public final class Footprint extends DenseTable {
     // Copies, which every record reads.
     private long mostOrders;
     private long mostHoldings;
+    private long activeVersion;
 
     Footprint(State state) {
         super(state.store, LAYOUT);
         this.state = state;
         insert(ROW);
         state.passing.add(this, MOST_WAITING);
+    }
+
+    void onVersion(int active) {
+        activeVersion = active;
     }
 
     public void onAnnouncement() {
@@ -78,34 +83,53 @@ public final class Footprint extends DenseTable {
 
     /** Whether one more order or holding would be more than there have ever been. If not, any order fits. */
     public boolean mayGrow() {
-        return state.openOrders.count() >= mostOrders || holdings() >= mostHoldings;
+        return state.openOrders.count() >= mostOrders || promisedHoldings() >= mostHoldings;
     }
 
     /** Traders leave a sixteenth to the operator, or they could stop all withdrawals. Large accounts leave another to the small. */
     public boolean fitsOrder(boolean largeAccount, boolean mayRest, boolean newHolding) {
         long more = (mayRest && state.openOrders.count() >= mostOrders ? ORDER_BYTES : 0)
-                + (newHolding && holdings() >= mostHoldings ? HOLDING_BYTES : 0);
+                + (newHolding ? bytesOfNextHolding() : 0);
         return fitsForTrader(largeAccount, more);
     }
 
     /** For an order that has its position, and is not yet on the book. */
-    public void countOrder(boolean mayRest, boolean mayBringBalance) {
+    public void countOrder(Ticket ticket, boolean mayRest) {
         if (state.openOrders.count() >= mostOrders && mayRest) {
             raise(MOST_ORDERS, state.openOrders.count() + 1);
         }
-        if (holdings() >= mostHoldings) {
-            raise(MOST_HOLDINGS, holdings() + (mayBringBalance ? 1 : 0));
+        if (promisedHoldings() < mostHoldings) {
+            return;
+        }
+        if (ticket.side().mayBringBalance()) {
+            countNextHolding();
+        } else {
+            boolean newPosition = ticket.instrument().isPerpetual() && ticket.position.exposure() == 0;
+            raise(MOST_HOLDINGS, newPosition ? promisedHoldings() : holdings());
         }
     }
 
-    public boolean fitsStop(boolean largeAccount) {
+    /** For a balance that a trader is about to be given. Counts it if it fits, and returns whether it did. */
+    public boolean addHolding() {
+        boolean fits = fitsForTrader(false, bytesOfNextHolding());
+        if (fits) {
+            countNextHolding();
+        }
+        return fits;
+    }
+
+    public boolean fitsStop(boolean largeAccount, BookSide side) {
         long more = (state.openOrders.count() >= mostOrders ? ORDER_BYTES : 0)
-                + (state.stops.count() >= get(ROW, MOST_WAITING) ? STOP_BYTES : 0);
+                + (state.stops.count() >= get(ROW, MOST_WAITING) ? STOP_BYTES : 0)
+                + (reservesBalances() && side.mayBringBalance() ? bytesOfNextHolding() : 0);
         return fitsForTrader(largeAccount, more);
     }
 
     /** For one that is not yet waiting. */
-    public void countStop() {
+    public void countStop(BookSide side) {
+        if (reservesBalances() && side.mayBringBalance()) {
+            countNextHolding();
+        }
         raise(MOST_ORDERS, state.openOrders.count() + 1);
         raise(MOST_WAITING, state.stops.count() + 1);
     }
@@ -121,6 +145,24 @@ public final class Footprint extends DenseTable {
         }
     }
 
+    private long bytesOfNextHolding() {
+        long more = Math.max(0, promisedHoldings() + 1 - mostHoldings);
+        return HOLDING_BYTES * (reservesBalances() ? more : Math.min(1, more));
+    }
+
+    private void countNextHolding() {
+        raise(MOST_HOLDINGS, promisedHoldings() + 1);
+    }
+
+    /** A fill cannot be refused, so an open order keeps a place for the balance that it may bring. */
+    private int promisedHoldings() {
+        return holdings() + (reservesBalances() ? state.openOrders.bringingBalances() : 0);
+    }
+
+    private boolean reservesBalances() {
+        return activeVersion >= 5;
+    }
+
     private int holdings() {
         return state.positions.count() + state.balances.inOtherAssets();
     }
@@ -131,6 +173,11 @@ public final class Footprint extends DenseTable {
         int tags = state.tags.count();
         return ofAccount < 3 * (places - tags)
                 && (tags < get(ROW, MOST_TAGS) || bytes() + TAG_BYTES <= room() * 14 / 16);
+    }
+
+    /** Like nonces, they are not counted, and come out of the fifth of the heap that is not room. They take under 4% of the room's size. */
+    long placesForKeptTags() {
+        return room() / 4_096;
     }
 
     public void countTags() {
@@ -223,5 +270,6 @@ public final class Footprint extends DenseTable {
         invariant(
                 to <= ROW || mostOrders == get(check(ROW), MOST_ORDERS) && mostHoldings == get(ROW, MOST_HOLDINGS),
                 "the footprint's copies match its row");
+        invariant(activeVersion == state.version.active(), "the footprint knows the active version");
     }
 }

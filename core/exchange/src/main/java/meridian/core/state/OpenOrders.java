@@ -30,6 +30,7 @@ public final class OpenOrders {
     private int count;
     private int icebergs;
     private int quotes;
+    private int bringingBalances;
 
     OpenOrders(Store store, Accounts accounts, Orders orders) {
         this.index = new OrderIndex(store, accounts);
@@ -53,6 +54,11 @@ public final class OpenOrders {
 
     public int quotes() {
         return quotes;
+    }
+
+    /** How many {@linkplain BookSide#mayBringBalance may}. */
+    int bringingBalances() {
+        return bringingBalances;
     }
 
     /** The order must be newer than its session's others on that book. */
@@ -215,6 +221,7 @@ public final class OpenOrders {
 
     private void count(Ticket ticket, int change) {
         count += change;
+        bringingBalances += ticket.side().mayBringBalance() ? change : 0;
         ticket.account.countOpenOrders(change);
         ticket.session.countOpenOrders(change);
         if (ticket.order.display() != 0) {

@@ -26,11 +26,11 @@ public final class State {
     public final Drift drift = new Drift(venue, instruments);
     public final Accounts accounts = store.add(new Accounts(store));
     public final FeeTiers feeTiers = store.add(new FeeTiers(store));
-    public final SubAccounts subAccounts = store.add(new SubAccounts(store));
+    public final SubAccounts subAccounts = store.add(new SubAccounts(store, passing));
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));
     public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));
-    public final FixOrigins fixOrigins = store.add(new FixOrigins(store));
+    public final FixOrigins fixOrigins = store.add(new FixOrigins(store, passing));
     public final Listeners listeners = new Listeners(accounts, sessions, logins);
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
     public final RequestEnds requestEnds = store.add(new RequestEnds(this));
@@ -82,6 +82,7 @@ public final class State {
         });
         passing.add(instruments, Instruments.LAST_TRADE);
         version.follow(() -> instruments.onVersion(version.active()));
+        version.follow(() -> footprint.onVersion(version.active()));
         rejectedRecords = store.add(new RejectedRecords(store));
     }
 }

@@ -14,8 +14,22 @@ public final class SubAccounts extends DenseTable {
     /** A parent's newest, or the one that was opened before a sub-account. */
     private static final Column NEXT = LAYOUT.unsigned("nextSubAccountId", Layout.ID_BITS);
 
-    SubAccounts(Store store) {
+    private static final Column BLOCKED_WITH_PARENT = LAYOUT.unsigned("blockedWithParent", Layout.FLAG_BITS);
+
+    SubAccounts(Store store, PassingState passing) {
         super(store, LAYOUT);
+        passing.add(this, BLOCKED_WITH_PARENT);
+    }
+
+    /** Whether it is blocked only because its parent is. */
+    public boolean isBlockedWithParent(int account) {
+        return exists(account) && is(account, BLOCKED_WITH_PARENT);
+    }
+
+    public void setBlockedWithParent(int account, boolean blocked) {
+        if (exists(account)) {
+            set(account, BLOCKED_WITH_PARENT, blocked);
+        }
     }
 
     /** 0 if it has none. */

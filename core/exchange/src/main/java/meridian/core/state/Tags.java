@@ -16,14 +16,18 @@ import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.TimeInForce;
 
 /**
- * The tags that accounts have: those of open orders, and a queue of those whose orders have lately ended. A tag's key is the number of
- * the record that took it. It keeps what became of its order, which is all that a client who has lost an outcome can ask for.
+ * The tags that accounts have: those of open orders, a queue of those whose orders have lately ended, and each session's last few from
+ * before that. A tag's key is the number of the record that took it.
+ * It keeps what became of its order, which is all that a client who has lost an outcome can ask for.
  */
 public final class Tags extends PooledTable {
     /** Twice as long as a copy of a request can stay good, in the web API or over FIX. */
     private static final long KEPT_NANOS = 120_000_000_000L;
 
     private static final int FORGOTTEN_PER_TICK = 10_000;
+
+    /** As many requests as a FIX connection can have without an answer. */
+    private static final int MOST_KEPT_OF_A_SESSION = 4_096;
 
     private static final Layout LAYOUT = Layout.chained("orderTag", 16);
     private static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
@@ -37,7 +41,7 @@ public final class Tags extends PooledTable {
     private static final Column ORDER_ID = LAYOUT.number("orderId");
     private static final Column ORDER_REF = LAYOUT.number("orderRef");
 
-    // These are 0 while the order is open.
+    // These are 0 while the order is open. The first is 0 again once the tag has left the queue.
     private static final Column DUE = LAYOUT.number("dueAtRunningNanos");
     private static final Column PLACE = LAYOUT.number("placeInQueue");
     private static final Column PRICE = LAYOUT.unsigned("price", Layout.AMOUNT_BITS);
@@ -55,19 +59,23 @@ public final class Tags extends PooledTable {
     private final SummedSlabs nextByRow;
     private final SummedSlabs countByAccount;
     private final LatestTags latest;
+    private final KeptTags kept;
     private int oldest = NONE;
     private int newest = NONE;
     private int count;
+    /** So that places go on rising when the queue has been empty, since they order a snapshot. */
+    private long lastKeptPlace;
 
     Tags(State state) {
         super(state.store, LAYOUT);
         this.state = state;
         this.latest = state.store.add(new LatestTags(state.store));
         this.nextByRow = new SummedSlabs(state.store);
+        this.kept = state.store.add(new KeptTags(state.store, nextByRow));
         this.countByAccount = new SummedSlabs(state.store);
     }
 
-    /** On the whole venue. */
+    /** On the whole venue. Neither count has the tags that have left the queue. */
     public int count() {
         return count;
     }
@@ -130,7 +138,7 @@ public final class Tags extends PooledTable {
         int row = checkUnlessTrusting(order.tag());
         invariant(orderId(row) == order.id(), "an order leads to its own tag");
         set(row, DUE, state.storage.runningNanos(state.venue.nowNanos()) + KEPT_NANOS);
-        set(row, PLACE, newest == NONE ? 1 : get(checkUnlessTrusting(newest), PLACE) + 1);
+        set(row, PLACE, (newest == NONE ? lastKeptPlace : get(checkUnlessTrusting(newest), PLACE)) + 1);
         set(row, PRICE, order.price());
         set(row, FILLED, order.filled());
         set(row, FILLED_VALUE, order.filledValue());
@@ -152,7 +160,12 @@ public final class Tags extends PooledTable {
     public void onTick() {
         long nowNanos = state.storage.runningNanos(state.venue.nowNanos());
         for (int left = FORGOTTEN_PER_TICK; left > 0 && oldest != NONE && get(check(oldest), DUE) < nowNanos; left--) {
-            forgetOldest();
+            if (state.version.finalised() >= 5) {
+                makeRoomToKeep(session(oldest));
+                keep(dequeue());
+            } else {
+                forget(dequeue());
+            }
         }
     }
 
@@ -233,8 +246,11 @@ public final class Tags extends PooledTable {
                         && state.openOrders.find(account, session(row), orderRef(row), order);
                 invariant(found, "a tag that is not queued has an open order");
                 state.orders.setLink(order.row(), Order.TAG, row);
-            } else {
+            } else if (is(row, DUE)) {
                 enqueue(row);
+            } else {
+                addToCounts(getInt(row, ACCOUNT), -1);
+                keep(row);
             }
         }
     }
@@ -274,18 +290,39 @@ public final class Tags extends PooledTable {
         newest = row;
     }
 
-    private void forgetOldest() {
+    private int dequeue() {
         int row = oldest;
         if (row == newest) {
             oldest = newest = NONE;
         } else {
             oldest = nextByRow.getInt(row);
         }
+        addToCounts(getInt(row, ACCOUNT), -1);
+        return row;
+    }
+
+    /** A client that has stalled has sent nothing since, so no time and no other session's orders may push out its last tags. */
+    private void makeRoomToKeep(int session) {
+        if (kept.countOf(session) == MOST_KEPT_OF_A_SESSION) {
+            forget(check(kept.removeOldestOf(session)));
+        }
+        // Twice, so that their number falls when the room has.
+        for (int times = 0; times < 2 && kept.total() >= state.footprint.placesForKeptTags(); times++) {
+            forget(check(kept.removeOldestOf(kept.sessionWithMost())));
+        }
+    }
+
+    private void keep(int row) {
+        set(row, DUE, 0);
+        kept.append(session(row), row);
+        lastKeptPlace = get(row, PLACE);
+    }
+
+    private void forget(int row) {
         if (key(row) != orderId(row)) {
             latest.onForgotten(orderId(row), row);
         }
         byText.remove(row);
-        addToCounts(getInt(row, ACCOUNT), -1);
         for (Column column : logical) {
             set(row, column, 0);
         }

@@ -33,6 +33,10 @@ public final class Timers extends DenseTable {
         times.add(session);
     }
 
+    public void runOutBefore(long nowNanos) {
+        forEach(session -> set(session, Math.min(get(session, DUE), nowNanos - 1)));
+    }
+
     public void turnOff(int session) {
         if (exists(session)) {
             times.remove(session);

@@ -75,7 +75,7 @@ final class BuysByAmount {
             return RejectReason.WouldNotFill;
         }
         ticket.create(budget.lastPrice());
-        footprint.countOrder(false, OrderEntry.mayBringBalance(bids));
+        footprint.countOrder(ticket, false);
         ticket.order.setOrigin(
                 ticket.session.id(), clientOrderId, TimeInForce.ImmediateOrCancel, request.selfTradeRule());
         // This hold may be more than is free. It ends with the record, and the walk has shown what the fills will cost.

@@ -20,10 +20,13 @@ import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
 
 /** Ends orders. */
 public final class Cancels {
     private static final Predicate<Order> EVERY_ORDER = order -> true;
+    private static final Predicate<Order> RESTING_BID = order -> !order.isWaiting() && order.side() == Side.Buy;
+    private static final Predicate<Order> RESTING_ASK = order -> !order.isWaiting() && order.side() == Side.Sell;
 
     private final OpenOrders openOrders;
     private final Pairs pairs;
@@ -68,6 +71,15 @@ public final class Cancels {
             cancelSelection(reason);
         }
         return count;
+    }
+
+    /** Makes way for a stop. It looks at a session's oldest orders on that side's book, up to a limit, and returns at how many. */
+    int restingOn(BookSide side, Account account, int session, int limit) {
+        selection.of(side.sells() == 1 ? RESTING_ASK : RESTING_BID);
+        int looked =
+                openOrders.selectOfSession(account, session, side.instrument.id(), Long.MAX_VALUE, limit, selection);
+        cancelSelection(CancelReason.ReduceOnly);
+        return looked;
     }
 
     /** Cancels the orders that would have no meaning under those rules. */

@@ -6,10 +6,12 @@ import meridian.core.state.BookSide;
 import meridian.core.state.Books;
 import meridian.core.state.Order;
 import meridian.core.state.State;
+import meridian.core.state.Version;
 import meridian.protocol.sbe.SelfTradeRule;
 
 /** Walks a book as {@link Matching} would, and changes nothing. Resting orders have reserved all they need, so it is exact. */
 final class FillOrKill {
+    private final Version version;
     private final Books books;
     private final VoidOrders voids;
     private final Order resting;
@@ -21,6 +23,7 @@ final class FillOrKill {
     private Budget budget;
 
     FillOrKill(State state) {
+        this.version = state.version;
         this.books = state.books;
         this.voids = new VoidOrders(state);
         this.resting = new Order(state.orders);
@@ -59,7 +62,7 @@ final class FillOrKill {
         for (int row = first; row != NONE; row = resting.behind()) {
             boolean isVoid = voids.why(side, resting.moveTo(row)) != null;
             boolean own = !isVoid && resting.account() == account;
-            if (!meet(isVoid || own ? 0 : resting.shown()) || own && rule != SelfTradeRule.CancelResting) {
+            if (!meet(isVoid || own ? 0 : resting.shown(), 0) || own && rule != SelfTradeRule.CancelResting) {
                 return false;
             }
         }
@@ -70,18 +73,27 @@ final class FillOrKill {
     private boolean passesReserves(BookSide side, int first, int account) {
         for (int row = first; row != NONE; row = resting.behind()) {
             long reserve = resting.moveTo(row).open() - resting.shown();
-            if (reserve > 0 && resting.account() != account && voids.why(side, resting) == null && !meet(reserve)) {
-                return false;
+            if (reserve > 0 && resting.account() != account && voids.why(side, resting) == null) {
+                long refill = version.active() >= 5 ? Math.min(resting.display(), reserve) : reserve;
+                if (!meet(refill, reserve - refill)) {
+                    return false;
+                }
             }
         }
         return true;
     }
 
-    private boolean meet(long quantity) {
+    /** What is shown and what is hidden are two executions, each of which is rounded by itself. */
+    private boolean meet(long shown, long hidden) {
         if (budget != null && budget.affords(resting.price()) == 0) {
             return false;
         }
-        missing -= budget == null ? quantity : budget.buy(resting.price(), Math.min(missing, quantity));
+        take(shown);
+        take(hidden);
         return ++meetings < mostMeetings && missing > 0;
+    }
+
+    private void take(long quantity) {
+        missing -= budget == null ? quantity : budget.buy(resting.price(), Math.min(missing, quantity));
     }
 }

@@ -20,6 +20,7 @@ import meridian.protocol.sbe.RejectReason;
 public final class MassCancels {
     static final int ORDERS_PER_RECORD = 10_000;
 
+    private static final int ORDERS_PER_SUB_ACCOUNT = 100;
     private static final int ALL_SESSIONS = 0;
     private static final int ALL_INSTRUMENTS = 0;
     private static final int TURN_OVER = -1;
@@ -81,6 +82,11 @@ public final class MassCancels {
 
     public void ofAccount(int accountId, CancelReason reason) {
         begin(accountId, ALL_SESSIONS, ALL_INSTRUMENTS, reason);
+    }
+
+    /** All of a parent's together cancel no more at once than one account may. */
+    public void ofSubAccount(int accountId, CancelReason reason) {
+        begin(accountId, ALL_SESSIONS, ALL_INSTRUMENTS, reason, ORDERS_PER_SUB_ACCOUNT);
     }
 
     /** Returns whether none is left. There is no job, since the account is proposed again while it is not healthy. */
@@ -167,10 +173,14 @@ public final class MassCancels {
         return false;
     }
 
-    /** An account's records share one quota, or many small jobs would do at once what one large one may not. */
     private boolean begin(int accountId, int sessionId, int instrument, CancelReason reason) {
+        return begin(accountId, sessionId, instrument, reason, ORDERS_PER_RECORD);
+    }
+
+    /** An account's records share one quota, or many small jobs would do at once what one large one may not. */
+    private boolean begin(int accountId, int sessionId, int instrument, CancelReason reason, int quota) {
         long nowNanos = state.venue.nowNanos();
-        int allowed = (int) Math.max(1, ORDERS_PER_RECORD - state.cancelQuotas.used(accountId, nowNanos));
+        int allowed = (int) Math.max(1, quota - state.cancelQuotas.used(accountId, nowNanos));
         budget = allowed;
         boolean finished = work(accountId, sessionId, instrument, state.venue.sequence(), reason);
         cancelled = allowed - budget;

@@ -122,6 +122,7 @@ public final class MassQuotes {
                 && entry.checkTerms(ticket.side(), quote.price(), quote.price(), quantities[index], false, true) == null
                 && voids.why(ticket.side(), quote) == null;
         if (!stays) {
+            responses.quoteWithdrawn(ticket);
             cancels.remove(ticket);
             return;
         }
@@ -131,6 +132,7 @@ public final class MassQuotes {
             risk.setOpen(ticket, quantities[index]);
             cancels.withdraw(ticket, reduction);
             quote.save();
+            responses.quoteReduced(ticket);
         }
     }
 
@@ -163,9 +165,10 @@ public final class MassQuotes {
         }
         long orderRef = Quotes.orderRef(clientOrderId, index + 1);
         ticket.create(Quotes.orderId(state.venue.sequence(), index + 1), price);
-        state.footprint.countOrder(true, OrderEntry.mayBringBalance(side));
+        state.footprint.countOrder(ticket, true);
         ticket.order.setOrigin(ticket.session.id(), orderRef, TimeInForce.PostOnly, SelfTradeRule.CancelResting);
         risk.reserve(ticket, quantity, reservedMark, hold);
+        responses.quoteEntered(ticket);
         matching.match(ticket);
         return orderRef;
     }

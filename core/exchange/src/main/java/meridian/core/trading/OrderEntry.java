@@ -1,7 +1,6 @@
 package meridian.core.trading;
 
 import meridian.core.state.Account;
-import meridian.core.state.Assets;
 import meridian.core.state.BookSide;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
@@ -11,6 +10,7 @@ import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
 import meridian.core.wire.OrderRequest;
@@ -34,6 +34,7 @@ public final class OrderEntry {
     final StopEntry stops;
 
     private final Venue venue;
+    private final Version version;
     private final Instruments instruments;
     private final OpenOrders openOrders;
     private final Footprint footprint;
@@ -48,6 +49,7 @@ public final class OrderEntry {
 
     OrderEntry(State state, Risk risk, Matching matching, Cancels cancels, Responses responses) {
         this.venue = state.venue;
+        this.version = state.version;
         this.instruments = state.instruments;
         this.openOrders = state.openOrders;
         this.footprint = state.footprint;
@@ -108,7 +110,7 @@ public final class OrderEntry {
         }
 
         ticket.create(price);
-        footprint.countOrder(mayRest, mayBringBalance(side));
+        footprint.countOrder(ticket, mayRest);
         ticket.order.setOrigin(ticket.session.id(), clientOrderId, timeInForce, request.selfTradeRule());
         ticket.order.setConditions(reduceOnly, request.displayQuantity());
         risk.reserve(ticket, quantity, reservedMark, hold);
@@ -159,7 +161,7 @@ public final class OrderEntry {
 
     private void reduce(Ticket ticket, long clientOrderId, long open) {
         Order order = ticket.order;
-        boolean keepsPlace = ticket.instrument().rules().reductionKeepsPlace();
+        boolean keepsPlace = ticket.instrument().rules().reductionKeepsPlace() || wouldTakeIfRequeued(ticket);
         risk.setOpen(ticket, open);
         responses.replaced(ticket, clientOrderId, keepsPlace);
         if (!keepsPlace) {
@@ -171,6 +173,13 @@ public final class OrderEntry {
             cancels.withdraw(ticket, order.shown() - open);
         }
         order.save();
+    }
+
+    /** In an auction, the taker is whichever order has joined its level last. */
+    private boolean wouldTakeIfRequeued(Ticket ticket) {
+        return ticket.order.timeInForce() == TimeInForce.PostOnly
+                && ticket.side().crosses(ticket.order.price())
+                && version.active() >= 5;
     }
 
     private RejectReason amend(Ticket ticket, long clientOrderId, long price, long open) {
@@ -268,8 +277,9 @@ public final class OrderEntry {
     }
 
     RejectReason checkMemory(Ticket ticket, boolean mayRest) {
-        boolean newHolding =
-                ticket.instrument().isPerpetual() ? !ticket.position.exists() : mayBringBalance(ticket.side());
+        boolean newHolding = ticket.instrument().isPerpetual()
+                ? !ticket.position.exists()
+                : ticket.side().mayBringBalance();
         return footprint.fitsOrder(isLarge(ticket.account), mayRest, newHolding) ? null : RejectReason.VenueFull;
     }
 
@@ -302,11 +312,6 @@ public final class OrderEntry {
         return openOrders.selectReduceOnly(account, instrument.id(), null) < MAX_REDUCE_ONLY
                 ? null
                 : breach.of(RejectReason.TooManyOpenOrders, MAX_REDUCE_ONLY, MAX_REDUCE_ONLY + 1);
-    }
-
-    /** Whether the account has that balance already is not asked, since that would cost a cache miss. */
-    static boolean mayBringBalance(BookSide side) {
-        return side.opposite().heldAsset() != Assets.MARGIN_ASSET;
     }
 
     static boolean isLarge(Account account) {

@@ -74,7 +74,7 @@ final class StopEntry {
             refusal = risk.checkDisks(ticket, request.quantity());
         }
         if (refusal == null) {
-            footprint.countStop();
+            footprint.countStop(ticket.side());
             stops.add(ticket.order, request.quantity(), request.triggerKind(), request.triggerSource(), trigger);
             openOrders.add(ticket);
         }
@@ -126,7 +126,7 @@ final class StopEntry {
             return breach.of(RejectReason.TooManyStops, MAX_ON_A_BOOK, MAX_ON_A_BOOK + 1);
         }
         RejectReason refusal = entry.checkRoom(ticket.account, ticket.instrument(), false);
-        return refusal != null || footprint.fitsStop(OrderEntry.isLarge(ticket.account))
+        return refusal != null || footprint.fitsStop(OrderEntry.isLarge(ticket.account), ticket.side())
                 ? refusal
                 : RejectReason.VenueFull;
     }

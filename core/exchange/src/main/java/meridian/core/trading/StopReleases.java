@@ -3,12 +3,14 @@ package meridian.core.trading;
 import meridian.core.state.BookSide;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
+import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.State;
 import meridian.core.state.StopQueues;
 import meridian.core.state.Stops;
 import meridian.core.state.Ticket;
+import meridian.core.state.Version;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
@@ -17,6 +19,8 @@ import meridian.protocol.sbe.RejectReason;
 final class StopReleases implements FollowUp {
     private static final int WORK_OF_A_RELEASE = 10;
 
+    private final Version version;
+    private final Logins logins;
     private final Stops stops;
     private final StopQueues queues;
     private final Footprint footprint;
@@ -30,6 +34,8 @@ final class StopReleases implements FollowUp {
     private final Order order;
 
     StopReleases(State state, OrderEntry entry, Risk risk, Matching matching, Cancels cancels, Responses responses) {
+        this.version = state.version;
+        this.logins = state.logins;
         this.stops = state.stops;
         this.queues = state.stopQueues;
         this.footprint = state.footprint;
@@ -59,16 +65,45 @@ final class StopReleases implements FollowUp {
         if (cancels.partnerOf(order)) {
             ticket.prepare(ticket.side()); // The holding may have gone with it.
         }
+        int work = WORK_OF_A_RELEASE;
         if (order.isReduceOnly()) {
+            work += version.active() >= 5 && isBlockedByPlainOrders() ? makeWay() : 0;
             fitToPosition();
         }
         RejectReason refusal = open();
         responses.triggered(ticket, refusal);
         if (refusal != null) {
             cancels.cancel(ticket, Responses.UNSOLICITED, CancelReason.TriggerRefused);
-            return WORK_OF_A_RELEASE;
+            return work;
         }
-        return WORK_OF_A_RELEASE + FollowUps.WORK_OF_A_MEETING * matching.matchReleased(ticket);
+        return work + FollowUps.WORK_OF_A_MEETING * matching.matchReleased(ticket);
+    }
+
+    /** Beside them it does not count as closing. So it cannot rest whole, and to trade at once it must pass for an order that opens. */
+    private boolean isBlockedByPlainOrders() {
+        BookSide side = ticket.side();
+        long quantity = Math.min(order.open(), ticket.position.opposite(side));
+        if (quantity == 0 || Risk.isClosing(ticket.position, side, quantity)) {
+            return false;
+        }
+        if (order.mayRest()) {
+            return true;
+        }
+        long price = order.price() == 0 ? OrderEntry.marketPrice(ticket, quantity) : order.price();
+        long hold = Risk.hold(side, price, Risk.reservedMark(ticket, price, false), quantity);
+        return risk.check(ticket, price, quantity, hold, true, false) != null;
+    }
+
+    /** Returns its work. */
+    private int makeWay() {
+        int looked = 0;
+        for (int id = ticket.account.firstSession();
+                id != 0 && looked < MassCancels.ORDERS_PER_RECORD;
+                id = logins.nextOfAccount(id)) {
+            looked += cancels.restingOn(ticket.side(), ticket.account, id, MassCancels.ORDERS_PER_RECORD - looked);
+        }
+        ticket.pickUp(order.row());
+        return looked;
     }
 
     /** The position may have shrunk since the stop was placed, and it is there to close whatever is left. */
@@ -101,7 +136,7 @@ final class StopReleases implements FollowUp {
         refusal = risk.check(ticket, order.price(), quantity, hold, order.isReduceOnly(), order.mayRest());
         if (refusal == null) {
             ticket.endWait();
-            footprint.countOrder(false, OrderEntry.mayBringBalance(side));
+            footprint.countOrder(ticket, false);
             risk.reserve(ticket, quantity, reservedMark, hold);
         }
         return refusal;

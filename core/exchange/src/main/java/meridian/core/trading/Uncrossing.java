@@ -69,6 +69,8 @@ final class Uncrossing implements FollowUp {
             bid.pickUpFirst(bids);
             ask.pickUpFirst(bids.opposite());
             meet();
+        } else if (book.isCrossed() && auction.hasExecuted() && state.version.active() >= 5) {
+            cancelUnmatched(bids.opposite().crosses(price) ? bids : bids.opposite());
         } else if (book.isCrossed()) {
             counts.begin(book);
         } else {
@@ -76,6 +78,11 @@ final class Uncrossing implements FollowUp {
             output.feed().updated(book);
         }
         return FollowUps.WORK_OF_A_MEETING;
+    }
+
+    /** What it was counted against has been cancelled, and it could trade only at a second price. */
+    private void cancelUnmatched(BookSide side) {
+        cancels.cancel(state.books.first(side), CancelReason.Unfilled);
     }
 
     /** Both were good when they were counted. They have set the price, so they trade even if they have become void since. */

@@ -105,7 +105,8 @@ public final class ClearingReports {
                 .reportNumber(recipient.moveTo(session.firm()).lastReportNumber())
                 .received(session.received())
                 .resumeLimit(session.resumeLimit())
-                .reportsKept(session.reportsKept())
+                .reportsKept(
+                        bar == LogonBar.HistoryLost ? origins.firstLostReport(session.id()) - 1 : session.reportsKept())
                 .origin(origins.of(session.id()))
                 .accepted(accepted ? Flag.Yes : Flag.No)
                 .bar(bar)

@@ -106,6 +106,10 @@ public final class FixReports {
         }
     }
 
+    boolean coversQuotes() {
+        return state.version.active() >= 5;
+    }
+
     boolean isOutcome(long clientOrderId) {
         return isAnswering && clientOrderId != Responses.UNSOLICITED;
     }

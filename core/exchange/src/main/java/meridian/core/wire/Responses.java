@@ -262,6 +262,29 @@ public final class Responses {
         send(quoteAccepted, session);
     }
 
+    /** The outcome of a mass quote tells of this, but has no report of its own. So it is with the next two. */
+    public void quoteEntered(Ticket quote) {
+        if (reportsQuotesTo(quote.session)) {
+            fix.accepted(quote);
+        }
+    }
+
+    public void quoteReduced(Ticket quote) {
+        if (reportsQuotesTo(quote.session)) {
+            fix.replaced(quote, UNSOLICITED);
+        }
+    }
+
+    public void quoteWithdrawn(Ticket quote) {
+        if (reportsQuotesTo(quote.session)) {
+            fix.cancelled(quote, UNSOLICITED, CancelReason.Requested);
+        }
+    }
+
+    private boolean reportsQuotesTo(Session session) {
+        return session.speaksFix() && fix.coversQuotes();
+    }
+
     public void protectionTripped(Session session, int fills, long notional) {
         protectionTripped.encoder.fills(fills).notional(notional);
         send(protectionTripped, session);

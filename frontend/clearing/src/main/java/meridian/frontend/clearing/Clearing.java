@@ -224,8 +224,21 @@ public final class Clearing extends FrontEnd {
                         .sessionId(engine.sessionId)
                         .token(++lastToken)
                         .logon(logon)
-                        .expected(expected));
+                        .expected(expected)
+                        .toldOfLoss(Flag.No));
         return lastToken;
+    }
+
+    /** The core bars every reset until it has this, so a Logon whose answer nobody awaits does not use the notice up. */
+    void onToldOfLoss(Engine engine) {
+        submit(
+                engine,
+                begin(new ClearingResumeEncoder())
+                        .sessionId(engine.sessionId)
+                        .token(0)
+                        .logon(0)
+                        .expected(0)
+                        .toldOfLoss(Flag.Yes));
     }
 
     RequestRoom requestRoom() {

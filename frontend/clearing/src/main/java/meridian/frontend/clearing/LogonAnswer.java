@@ -40,12 +40,19 @@ record LogonAnswer(
                 answer.bar());
     }
 
+    String noticeOfLoss() {
+        return "the venue may have lost history. It has this session's earlier reports only through number "
+                + reportsKept + ": void any later ones, whose numbers are used again, and then log on again";
+    }
+
     /** Tells the engine why its Logon was not accepted. */
     void refuse(Logon logon, FixConnection connection) {
         if (bar == LogonBar.AccessEnded) {
             connection.refuseAccess(Tag.PASSWORD, "the password has been changed, or the session disabled");
         } else if (bar == LogonBar.Superseded) {
             connection.refuse(REPLACED);
+        } else if (bar == LogonBar.HistoryLost) {
+            connection.refuse(noticeOfLoss());
         } else if (senderCompId.equals(logon.compId())) {
             connection.refuse("MsgSeqNum too low, expecting " + (received + 1) + " but received " + logon.msgSeqNum()
                     + ": if your numbers are lost, log on with ResetSeqNumFlag");

@@ -8,6 +8,7 @@ import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.protocol.ClearingStream;
 import meridian.protocol.fix.Fix;
+import meridian.protocol.sbe.LogonBar;
 import org.agrona.DirectBuffer;
 
 /**
@@ -238,6 +239,9 @@ final class ReportStream {
     private void answerLogon() {
         if (!answer.accepted()) {
             answer.refuse(logon, connection);
+            if (answer.bar() == LogonBar.HistoryLost) {
+                clearing.onToldOfLoss(engine);
+            }
             return;
         }
         long number = answer.number();

@@ -3,6 +3,7 @@ package meridian.frontend.clearing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.protocol.fix.Fix;
+import meridian.protocol.sbe.LogonBar;
 
 /**
  * Keeps an engine from resuming beyond what this history has sent it. While the session has a limit, the answer to each Logon leaves
@@ -63,6 +64,9 @@ final class Resumption {
             clearing.onEngineAhead(engine, msgSeqNum);
             engine.noteExpected(msgSeqNum);
             connection.logOutUnnumbered(Fix.CANNOT_RESUME + cause(), logon.answerTimeNanos(answer.timeNanos()));
+        } else if (awaitsEngine() && answer.bar() == LogonBar.HistoryLost) {
+            clearing.resume(engine, answer.number(), number);
+            connection.refuse(answer.noticeOfLoss());
         } else if (answeredOutOfTurn) {
             clearing.resume(engine, answer.number(), number);
             connection.refuse("the number that you expect is right now: log on again");

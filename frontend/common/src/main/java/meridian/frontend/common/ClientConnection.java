@@ -175,7 +175,11 @@ public abstract class ClientConnection {
     }
 
     protected final void logIn(String username, String password) {
-        login = new Login(this, frontEnd, username, password);
+        logIn(username, password, false);
+    }
+
+    final void logIn(String username, String password, boolean takesAnyState) {
+        login = new Login(this, frontEnd, username, password, takesAnyState);
         frontEnd.connections.onClaim(this);
         frontEnd.earlyLogins.add(login);
         if (frontEnd.supply() != Supply.PROMPT) {

@@ -27,6 +27,9 @@ final class Login {
     private final Guesses.Attempt attempt;
     private final long sinceNanos;
     private State state = State.HELD;
+    /** For a client that may read only what is public. Only a state that is newer than the login can refuse it. */
+    private boolean takesAnyState;
+
     private Check check;
 
     /** Whether it has one of its session's places for checks. */
@@ -35,7 +38,8 @@ final class Login {
     /** The first verdict. Null until then. */
     private LoginVerdict verdict;
 
-    Login(ClientConnection connection, FrontEnd frontEnd, String username, String password) {
+    Login(ClientConnection connection, FrontEnd frontEnd, String username, String password, boolean takesAnyState) {
+        this.takesAnyState = takesAnyState;
         this.connection = connection;
         this.frontEnd = frontEnd;
         claim = new LoginClaim(SESSION_ID.matcher(username).matches() ? Integer.parseInt(username) : 0, password);
@@ -53,7 +57,7 @@ final class Login {
     }
 
     boolean awaitsOutput() {
-        return connection.link.isOpen() && !frontEnd.isUpToDateAsOf(sinceNanos);
+        return connection.link.isOpen() && !takesAnyState && !frontEnd.isUpToDateAsOf(sinceNanos);
     }
 
     /** Another front end may do better. And a client that is kept waiting for longer may have given up, unheard. */
@@ -118,6 +122,9 @@ final class Login {
             }
         } else if (!frontEnd.port.guesses.takeVerdict(
                 attempt, answer, sinceNanos, frontEnd.clock().nanoTime())) {
+            state = State.HELD;
+        } else if (takesAnyState && !answer.admits()) {
+            takesAnyState = false;
             state = State.HELD;
         } else {
             accept(answer);

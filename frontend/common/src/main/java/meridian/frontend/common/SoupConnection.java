@@ -8,6 +8,7 @@ import meridian.platform.net.Link;
 import meridian.protocol.Envelope;
 import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.MalformedPacketException;
@@ -46,6 +47,7 @@ public abstract class SoupConnection extends ClientConnection {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private boolean accepted;
     private boolean scouting;
+    private boolean onlyListings;
     private String requestedSession;
     private long timelineId;
 
@@ -110,8 +112,9 @@ public abstract class SoupConnection extends ClientConnection {
             if (type == Soup.LOGIN_REQUEST && claim() == null) {
                 LoginRequest login = LoginRequest.decode(frame, offset, length);
                 requestedSession = login.session();
-                scouting = login.session().equals(LoginRequest.SCOUTING);
-                logIn(login.username(), login.password());
+                onlyListings = login.session().equals(LoginRequest.LISTINGS);
+                scouting = onlyListings || login.session().equals(LoginRequest.SCOUTING);
+                logIn(login.username(), login.password(), onlyListings);
             } else if (type == Soup.CLIENT_HEARTBEAT && claim() == null) {
                 sendPacket(isAvailable() ? AVAILABLE : UNAVAILABLE);
                 serveSoon();
@@ -204,6 +207,10 @@ public abstract class SoupConnection extends ClientConnection {
         }
         byte[] copy = new byte[length];
         message.getBytes(offset, copy);
+        if (onlyListings && Envelope.templateId(message, offset) != ReferenceQueryDecoder.TEMPLATE_ID) {
+            throw new MalformedPacketException(
+                    "a login for " + LoginRequest.LISTINGS + " may send only ReferenceQuery");
+        }
         requests.add(new Request(new UnsafeBuffer(copy), clock.nanoTime()));
         serveSoon();
     }

@@ -13,6 +13,9 @@ public record LoginRequest(String username, String password, String session, lon
     /** As the session, for market data and queries: the client looks for a better front end by itself, and is not to be sent away. */
     public static final String SCOUTING = "SCOUTING";
 
+    /** The same for a client that sends only {@code ReferenceQuery}, and so may be admitted by replicas that are behind. */
+    public static final String LISTINGS = "LISTINGS";
+
     /** As the session, for order entry: the client sends nothing, and hears what every session of the account is sent. */
     public static final String FOLLOWING = "FOLLOWING";
 

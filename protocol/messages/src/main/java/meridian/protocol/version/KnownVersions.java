@@ -10,6 +10,7 @@ import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingLogonEncoder;
+import meridian.protocol.sbe.ClearingResumeEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
@@ -45,6 +46,7 @@ import meridian.protocol.sbe.ResponseOfEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
+import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
@@ -154,7 +156,17 @@ public final class KnownVersions {
     private static final ClusterVersion FIVE = new ClusterVersion(5, 2)
             // Logons that come too late.
             .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.firstUnseenEncodingOffset())
-            .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.barEncodingOffset());
+            .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.barEncodingOffset())
+            // Telling an engine that resets of lost history.
+            .withFields(ClearingResumeEncoder.TEMPLATE_ID, ClearingResumeEncoder.toldOfLossEncodingOffset())
+            .withState("fixOrigin.firstLostReport")
+            // Commands that overlap.
+            .withFields(
+                    SetInstrumentStatusEncoder.TEMPLATE_ID, SetInstrumentStatusEncoder.expectedStatusEncodingOffset())
+            .withFields(AmendAccountEncoder.TEMPLATE_ID, AmendAccountEncoder.unchangedEncodingOffset())
+            .withFields(AmendSessionEncoder.TEMPLATE_ID, AmendSessionEncoder.unchangedEncodingOffset())
+            // A parent's block.
+            .withState("subAccount.blockedWithParent");
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE);
 

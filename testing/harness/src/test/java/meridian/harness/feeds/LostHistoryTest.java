@@ -4,8 +4,10 @@ import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.TimelineCause;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,9 @@ class LostHistoryTest extends DropCopyScene {
     private static final String CAUSE =
             "cannot resume: the venue has lost history that your numbers count. It has the firm's"
                     + " reports only through number 2: void any later ones, and then expect MsgSeqNum 3";
+    private static final String TRADERS_NOTICE =
+            "the venue may have lost history. It has this session's earlier reports only"
+                    + " through number 0: void any later ones, whose numbers are used again, and then log on again";
 
     @BeforeEach
     void startATimeline() {
@@ -115,6 +120,62 @@ class LostHistoryTest extends DropCopyScene {
 
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 4))
                 .expect("0 5 " + CAUSE, "closed");
+    }
+
+    @Test
+    void aLossAfterARestartVoidsNoReportThatStandsAndASecondDoesNotHideIt() {
+        trade(3);
+        for (int timeline = 9; timeline <= 10; timeline++) {
+            venue.startTimeline(timeline, TimelineCause.Restored);
+            venue.indexPrice(1, MID);
+            trade(1);
+        }
+        venue.run(20);
+
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 7))
+                .expect("0 5 " + CAUSE.replace("number 2", "number 5").replace("MsgSeqNum 3", "MsgSeqNum 6"), "closed");
+    }
+
+    @Test
+    void aTraderThatResetsIsToldOfALossThoughItHasAbandonedALogon() {
+        loseHistoryBeforeATraderReturns();
+        ScriptedFrontEnd frontEnd = venue.frontEnds.get(0);
+        frontEnd.heldInput = new ArrayList<>();
+        Firm abandoned = resettingTrader();
+        venue.runUntil("the Logon to be offered", () -> !frontEnd.heldInput.isEmpty());
+        venue.restartFrontEnds();
+        abandoned.expect("closed");
+        frontEnd.releaseInput();
+
+        resettingTrader().expect("0 5 " + TRADERS_NOTICE, "closed");
+        expectItsNextResetToBeAccepted();
+    }
+
+    /** It may have reset its numbers in what was lost. */
+    @Test
+    void soIsOneWhoseNumbersAreWithinTheLimit() {
+        loseHistoryBeforeATraderReturns();
+
+        new Firm(10, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
+                .expect("0 5 " + TRADERS_NOTICE, "closed");
+
+        expectItsNextResetToBeAccepted();
+    }
+
+    private void loseHistoryBeforeATraderReturns() {
+        venue.startTimeline(9, TimelineCause.Restored);
+        venue.run(20);
+        firmsTarget = Fix.ORDERS;
+    }
+
+    private void expectItsNextResetToBeAccepted() {
+        Firm trader = resettingTrader();
+        venue.runUntil("the answer", () -> !trader.heard.isEmpty());
+        assertThat(trader.heard).startsWith("1 A");
+    }
+
+    private Firm resettingTrader() {
+        return new Firm(10, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'));
     }
 
     @Test

@@ -381,6 +381,17 @@ class RiskTest {
         assertThat(IntStream.range(100, 3_100)).allMatch(id -> venue.core.positionSize(id, 1) == 10 - 4);
     }
 
+    @Test
+    void whileReplicasLagOnlyALoginForTheListingsIsAdmittedAndItGetsNothingElse() {
+        venue.replicas.forEach(replica -> replica.lagNanos = 60_000_000_000L);
+        venue.run(20);
+        QueryClient listings = as(ALICE).onlyListings();
+
+        assertThat(listings.referenceOfAnyAge().instruments()).isNotEmpty();
+        assertThatThrownBy(() -> listings.account(0)).hasMessageContaining("only ReferenceQuery");
+        assertThatThrownBy(as(ALICE)::referenceOfAnyAge).hasMessageContaining("no front end answered");
+    }
+
     private QueryClient as(int sessionId) {
         return new QueryClient(venue, venue, frontEnds, sessionId, PASSWORD);
     }

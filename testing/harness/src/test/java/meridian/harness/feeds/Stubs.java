@@ -9,6 +9,7 @@ import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.protocol.version.KnownVersions;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 
@@ -22,6 +23,7 @@ final class Stubs {
             case "config" -> config;
             case "clock" -> clock;
             case "admin" -> admin;
+            case "finalVersion" -> KnownVersions.ALL.newest();
             case "standsBy" -> false;
             case "incarnation" -> incarnation;
             case "tickets", "site" -> InvocationHandler.invokeDefault(proxy, method, arguments);

@@ -66,6 +66,7 @@ final class Amendments {
             tape.request(
                     World.OPERATOR,
                     tape.start(new AmendAccountEncoder())
+                            .unchanged(unchanged())
                             .accountId(dice.spoilInt(owner.accountId))
                             .maxOpenOrders(dice.spoilInt(dice.oneOf(0, 1, 40, 1_000, 1_000_000)))
                             .maxIcebergs(dice.spoilInt(dice.oneOf(0, 2, 50, 20_001))));
@@ -90,10 +91,15 @@ final class Amendments {
         tape.request(
                 World.OPERATOR,
                 tape.start(new AmendSessionEncoder())
+                        .unchanged(unchanged())
                         .sessionId(dice.spoils() ? -sessionId : sessionId)
                         .cancelOnDisconnect(dice.flag(dice.oneIn(3)))
                         .ordersPerSecond(dice.spoilInt(ordersPerSecond))
                         .burst(dice.spoilInt(dice.oneOf(1, 3, 50)))
                         .firmBps(dice.spoilShort(dice.oneOf(0, 0, 100, 9_000))));
+    }
+
+    private short unchanged() {
+        return (short) (world.newestVersion() >= 5 && dice.oneIn(2) ? dice.between(1, 31) : 0);
     }
 }

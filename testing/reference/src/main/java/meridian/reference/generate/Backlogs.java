@@ -200,7 +200,11 @@ final class Backlogs {
             return;
         }
         byte[] tag = extendedOrders.newTag();
+        boolean keepsFew = world.newestVersion() >= 5 && dice.oneIn(2);
         for (int second = 0; second < 124; second++) {
+            if (keepsFew && (second == 1 || second == 122)) {
+                nodes.announceHeap(second == 1 ? 1 : 4_096);
+            }
             if (second == 0 || second > 118) {
                 tape.request(
                         trader.sessionId(),

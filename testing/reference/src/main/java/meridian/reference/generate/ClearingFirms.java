@@ -83,6 +83,7 @@ final class ClearingFirms {
                         .sessionId(sessionId)
                         .token(tape.sequence)
                         .logon(connection)
+                        .toldOfLoss(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(6)) : Flag.No)
                         .expected(dice.spoil((dice.oneIn(2) ? earlier : logon) + dice.between(-1, 2))));
             }
         }

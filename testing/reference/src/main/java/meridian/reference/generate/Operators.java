@@ -166,6 +166,7 @@ final class Operators {
         tape.request(
                 OPERATOR,
                 tape.start(new SetInstrumentStatusEncoder())
+                        .expectedStatus((short) (world.newestVersion() >= 5 && dice.oneIn(20) ? dice.between(1, 3) : 0))
                         .instrumentId(dice.spoilShort(market.id))
                         .status(status));
     }

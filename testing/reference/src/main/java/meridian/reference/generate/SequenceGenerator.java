@@ -166,6 +166,13 @@ public final class SequenceGenerator implements OutputHandler {
         Families families = new Families(dice, world, tape, operators);
         weigh(Feature.SUB_ACCOUNTS, 8, families::open);
         weigh(Feature.SUB_ACCOUNTS, 150, families::moveFunds);
+        if (world.newestVersion() >= 5) {
+            weigh(Feature.SUB_ACCOUNTS, 20, () -> {
+                nodes.announceHeap(1);
+                families.moveFunds();
+                nodes.announceHeap(4_096);
+            });
+        }
     }
 
     /** Goes on until at least this many records exist in all. */

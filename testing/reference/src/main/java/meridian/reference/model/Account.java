@@ -25,11 +25,13 @@ final class Account {
     /** Null unless it is a sub-account. */
     Account parent;
 
-    int subAccounts;
+    /** The newest first. */
+    final List<Account> subAccounts = new ArrayList<>();
     /** Null while it is off. */
     Protections.Protection protection;
 
     boolean blocked;
+    boolean blockedWithParent;
     boolean withdrawalsFrozen;
     int openOrders;
     int icebergs;

@@ -53,8 +53,8 @@ final class Amendments {
         Account account = venue.account(request.accountId());
         require(Account.areInRange(request.maxOpenOrders(), request.maxIcebergs()), RejectReason.InvalidField);
         venue.count(Case.ACCOUNT_AMENDED);
-        account.maxOpenOrders = request.maxOpenOrders();
-        account.maxIcebergs = request.maxIcebergs();
+        account.maxOpenOrders = (request.unchanged() & 1) != 0 ? account.maxOpenOrders : request.maxOpenOrders();
+        account.maxIcebergs = (request.unchanged() & 2) != 0 ? account.maxIcebergs : request.maxIcebergs();
     }
 
     void amendSession(AmendSessionDecoder request) {
@@ -66,10 +66,10 @@ final class Amendments {
                 RejectReason.InvalidField);
         venue.count(Case.SESSION_AMENDED);
         session.setTerms(
-                request.cancelOnDisconnect() == Flag.Yes,
-                request.ordersPerSecond(),
-                request.burst(),
-                request.firmBps());
+                (request.unchanged() & 1) != 0 ? session.cancelOnDisconnect : request.cancelOnDisconnect() == Flag.Yes,
+                (request.unchanged() & 2) != 0 ? session.perSecond : request.ordersPerSecond(),
+                (request.unchanged() & 4) != 0 ? session.burst : request.burst(),
+                (request.unchanged() & 8) != 0 ? session.firmBps : request.firmBps());
         session.forgiveSpending(venue.nowNanos);
     }
 

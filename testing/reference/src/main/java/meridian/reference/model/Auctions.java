@@ -151,6 +151,10 @@ final class Auctions {
                 && book.bids.best().crosses(price)
                 && book.asks.best().crosses(price)) {
             meet(book.bids.best(), book.asks.best(), price);
+        } else if (venue.version >= 5 && book.auction.executedSinceCount > 0) {
+            venue.count(Case.AUCTION_KEEPS_ITS_PRICE);
+            cancelling.cancel(
+                    book.bids.best().crosses(price) ? book.bids.best() : book.asks.best(), CancelReason.Unfilled);
         } else {
             venue.count(Case.AUCTION_COUNTED_AGAIN);
             beginCount(book);

@@ -129,17 +129,23 @@ final class Cancelling {
 
     /** Returns whether the job is finished. If it is not, it joins the queue, except in a liquidation. */
     boolean cancelMany(Session session, int instrumentId, CancelReason reason) {
-        return cancelMany(List.of(session), false, instrumentId, reason);
+        return cancelMany(List.of(session), false, instrumentId, reason, MAX_PER_RECORD);
     }
 
     boolean cancelMany(Account account, int instrumentId, CancelReason reason) {
-        return cancelMany(account.sessions, true, instrumentId, reason);
+        return cancelMany(account.sessions, true, instrumentId, reason, MAX_PER_RECORD);
     }
 
-    private boolean cancelMany(List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason) {
+    void cancelWithParent(Account subAccount) {
+        cancelMany(subAccount.sessions, true, ALL_INSTRUMENTS, CancelReason.AccountBlocked, 100);
+    }
+
+    private boolean cancelMany(
+            List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, int most) {
         Job job = new Job(sessions, wholeAccount, instrumentId, reason, venue.sequence);
         Account account = sessions.isEmpty() ? null : sessions.get(0).account;
-        boolean finished = account == null || reason == CancelReason.Liquidation ? workOn(job) : workOn(job, account);
+        boolean finished =
+                account == null || reason == CancelReason.Liquidation ? workOn(job) : workOn(job, account, most);
         if (!finished && reason != CancelReason.Liquidation) {
             venue.count(Case.CANCEL_JOB_QUEUED);
             queue.add(job);
@@ -199,7 +205,7 @@ final class Cancelling {
     }
 
     /** For a record that is neither a tick nor a liquidation. */
-    private boolean workOn(Job job, Account account) {
+    private boolean workOn(Job job, Account account, int most) {
         long tenth = venue.nowNanos / 100_000_000;
         if (account.cancelsTenth != tenth) {
             account.cancelsTenth = tenth;
@@ -207,7 +213,7 @@ final class Cancelling {
         }
         // A login can log its session out twice, and each time counts as a record.
         cancelledInRecord = 0;
-        mostInRecord = Math.max(1, MAX_PER_RECORD - account.cancelsInTenth);
+        mostInRecord = Math.max(1, most - account.cancelsInTenth);
         boolean finished = workOn(job);
         venue.countIf(!finished && account.cancelsInTenth > 0, Case.CANCEL_JOB_AFTER_OTHERS_IN_ITS_TENTH);
         account.cancelsInTenth += cancelledInRecord;

@@ -13,6 +13,7 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
+import meridian.protocol.sbe.TimelineCause;
 
 /** Clearing firms and their sessions (section 9). */
 final class Clearing {
@@ -64,7 +65,7 @@ final class Clearing {
         }
         String compId = compId(logon::senderCompId);
         if (compId == null || !(session.senderCompId.isEmpty() || session.senderCompId.equals(compId))) {
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, LogonBar.None);
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
             return;
         }
         if (logon.fixesCompId() == Flag.Yes) {
@@ -89,10 +90,15 @@ final class Clearing {
 
     void resume(ClearingResumeDecoder resume) {
         Session session = withReports(resume.sessionId());
+        if (resume.toldOfLoss() == Flag.Yes) {
+            session.firstLostReport = 0;
+            return;
+        }
         if (resume.logon() != session.logon) {
             return;
         }
         if (resume.expected() <= session.resumeLimit) {
+            session.firstLostReport = 0;
             session.resumeLimit = 0;
             session.reportsKept = 0;
         } else if (session.resumeLimit == 0 && resume.expected() > session.logon) {
@@ -102,9 +108,30 @@ final class Clearing {
         outputs.clearingNumberReserved(session, resume.token());
     }
 
-    void onTimelineStarted() {
+    void onTimelineStarted(TimelineCause cause) {
         venue.isLaterTimeline = venue.sequence > 1;
+        if (cause == TimelineCause.RecordsGivenUp
+                || cause == TimelineCause.Restored
+                || cause == TimelineCause.Promoted) {
+            for (Session session : venue.sessions.values()) {
+                session.outlivedALoss = true;
+                markLostReports(session);
+            }
+        }
         venue.sessions.values().forEach(Session::limitResuming);
+    }
+
+    private void markLostReports(Session session) {
+        if (venue.version >= 5
+                && (session.speaksFix || session.kind == SessionKind.Clearing)
+                && session.outlivedALoss
+                && session.firstLostReport == 0) {
+            session.firstLostReport = session.firm.reports + 1;
+            if (session.reportsKept != -1) {
+                session.resumeLimit = 0;
+                session.reportsKept = 0;
+            }
+        }
     }
 
     /** Section 17. */
@@ -112,6 +139,7 @@ final class Clearing {
         venue.requireFinal(4);
         if (!session.speaksFix) {
             session.speaksFix = true;
+            markLostReports(session);
             if (logon.msgSeqNum() > 1) {
                 outputs.clearingNumberReserved(session, 0);
             }
@@ -127,7 +155,7 @@ final class Clearing {
                 && logon.msgSeqNum() > session.received;
         if (compId == null || !(resumes || logon.resets() == Flag.Yes)) {
             venue.count(Case.FIX_LOGON_REFUSED);
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, LogonBar.None);
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
             return;
         }
         session.senderCompId = compId;
@@ -149,6 +177,9 @@ final class Clearing {
         } else if (wasChecked && session.logon >= logon.firstUnseen()) {
             venue.count(Case.LOGON_SUPERSEDED);
             bar = LogonBar.Superseded;
+        } else if (logon.resets() == Flag.Yes && noticeFor(session, logon) != LogonBar.None) {
+            venue.count(Case.RESET_AFTER_A_LOSS);
+            bar = LogonBar.HistoryLost;
         } else {
             return false;
         }
@@ -156,11 +187,17 @@ final class Clearing {
         return true;
     }
 
+    private static LogonBar noticeFor(Session session, ClearingLogonDecoder logon) {
+        return logon.firstUnseen() != 0 && session.speaksFix && session.firstLostReport != 0
+                ? LogonBar.HistoryLost
+                : LogonBar.None;
+    }
+
     private void accept(Session session, ClearingLogonDecoder logon) {
         if (session.resumeLimit != 0) {
             outputs.clearingNumberReserved(session, 0);
         }
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, LogonBar.None);
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon));
         session.logon = session.clearingMessages;
     }
 

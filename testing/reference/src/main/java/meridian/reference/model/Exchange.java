@@ -320,7 +320,8 @@ public final class Exchange implements RecordHandler {
             venue.sessions.values().forEach(session -> session.outdated = session.loggedIn);
             venue.sessions.values().forEach(venue.memory::endRequests);
             prices.onTimelineStarted();
-            clearing.onTimelineStarted();
+            clearing.onTimelineStarted(started.cause());
+            timers.onTimelineStarted();
             if (started.cause() == TimelineCause.Promoted
                     && venue.version >= 4
                     && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH) {

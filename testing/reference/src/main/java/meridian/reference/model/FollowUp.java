@@ -87,7 +87,7 @@ final class FollowUp {
         }
         Order triggered = book.waiting.nextTriggered();
         if (triggered != null) {
-            return () -> 10 + 10 * stops.release(triggered);
+            return () -> 10 + stops.release(triggered);
         }
         boolean delisted = book.status == InstrumentStatus.Delisted;
         if (!delisted && !venue.rollingBack) {

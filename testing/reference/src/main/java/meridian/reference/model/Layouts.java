@@ -1,8 +1,11 @@
 package meridian.reference.model;
 
 import java.util.Objects;
+import meridian.protocol.sbe.AmendAccountDecoder;
+import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.ClearingLogonDecoder;
+import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
@@ -13,6 +16,7 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
@@ -35,6 +39,10 @@ final class Layouts {
                 ClearingLogonDecoder.TEMPLATE_ID,
                 ClearingLogonDecoder.resetsEncodingOffset(),
                 ClearingLogonDecoder.firstUnseenEncodingOffset());
+        appended(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.toldOfLossEncodingOffset());
+        appended(SetInstrumentStatusDecoder.TEMPLATE_ID, SetInstrumentStatusDecoder.expectedStatusEncodingOffset());
+        appended(AmendAccountDecoder.TEMPLATE_ID, AmendAccountDecoder.unchangedEncodingOffset());
+        appended(AmendSessionDecoder.TEMPLATE_ID, AmendSessionDecoder.unchangedEncodingOffset());
         appended(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.witnessesEncodingOffset());
         appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
         appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
@@ -75,6 +83,10 @@ final class Layouts {
         return switch (message.sbeTemplateId()) {
             case ClearingLogonDecoder.TEMPLATE_ID -> ClearingLogonDecoder.firstUnseenEncodingOffset();
             case ClearingLogonAnsweredDecoder.TEMPLATE_ID -> ClearingLogonAnsweredDecoder.barEncodingOffset();
+            case SetInstrumentStatusDecoder.TEMPLATE_ID -> SetInstrumentStatusDecoder.expectedStatusEncodingOffset();
+            case AmendAccountDecoder.TEMPLATE_ID -> AmendAccountDecoder.unchangedEncodingOffset();
+            case AmendSessionDecoder.TEMPLATE_ID -> AmendSessionDecoder.unchangedEncodingOffset();
+            case ClearingResumeDecoder.TEMPLATE_ID -> ClearingResumeDecoder.toldOfLossEncodingOffset();
             default -> message.sbeBlockLength();
         };
     }
@@ -88,7 +100,7 @@ final class Layouts {
             case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.allowedEncodingOffset();
             case ClearingLogonDecoder.TEMPLATE_ID -> ClearingLogonDecoder.resetsEncodingOffset();
             case ClearingLogonAnsweredDecoder.TEMPLATE_ID -> ClearingLogonAnsweredDecoder.originEncodingOffset();
-            default -> message.sbeBlockLength();
+            default -> inVersionFour(message);
         };
     }
 

@@ -96,6 +96,10 @@ final class Markets {
         Instrument instrument = venue.instrument(request.instrumentId());
         require(request.status().compareTo(InstrumentStatus.Delisted) <= 0, RejectReason.InvalidField);
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
+        venue.check(
+                request.expectedStatus() == 0 || request.expectedStatus() == instrument.status.value(),
+                RejectReason.StaleAmendment,
+                Case.STATUS_NOT_AS_EXPECTED);
         if (request.status() == InstrumentStatus.Delisted && instrument.perpetual && instrument.openInterest > 0) {
             venue.check(
                     instrument.indexIsTrusted(venue.nowNanos),

@@ -4,6 +4,7 @@ import static meridian.reference.model.Rejection.require;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.protocol.sbe.FixExecType;
 import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
@@ -59,11 +60,16 @@ final class MassQuotes {
                     .orElse(-1);
             if (index < 0) {
                 cancelling.withdraw(quote);
+                outputs.quoteChanged(quote, FixExecType.Cancelled);
             } else {
                 long quantity = entries.get(index).open;
-                venue.count(quantity < quote.open ? Case.QUOTE_REDUCED : Case.QUOTE_STAYS);
+                boolean reduced = quantity < quote.open;
+                venue.count(reduced ? Case.QUOTE_REDUCED : Case.QUOTE_STAYS);
                 cancelling.showAtMost(quote, quantity);
                 quote.lowerTo(quantity);
+                if (reduced) {
+                    outputs.quoteChanged(quote, FixExecType.Replaced);
+                }
                 results[index] = quote.ref;
             }
         }
@@ -113,6 +119,7 @@ final class MassQuotes {
             venue.count(Case.QUOTE_LEFT_OUT);
             return -refusal.value();
         }
+        outputs.quoteChanged(entry, FixExecType.Accepted);
         openOrders.add(entry);
         trading.enter(entry);
         return entry.ref;

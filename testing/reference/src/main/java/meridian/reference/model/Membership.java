@@ -118,6 +118,7 @@ final class Membership {
         }
         if (account != null) {
             account.sessions.add(session);
+            session.isKey = request.keyNonce() != 0;
             session.readOnly = request.readOnly() == Flag.Yes;
             session.ordersOnly = request.ordersOnly() == Flag.Yes;
             Statement statement = Statement.of(venue, account);
@@ -159,9 +160,22 @@ final class Membership {
     void block(BlockAccountDecoder request) {
         Account account = venue.account(request.accountId());
         require(Numbers.isKnown(request.blocked()), RejectReason.InvalidField);
+        require(
+                venue.version < 5 || request.blocked() == Flag.Yes || account.parent == null || !account.parent.blocked,
+                RejectReason.AccountBlocked);
         account.blocked = request.blocked() == Flag.Yes;
+        account.blockedWithParent = false;
         if (account.blocked) {
             cancelling.cancelMany(account, Cancelling.ALL_INSTRUMENTS, CancelReason.AccountBlocked);
+        }
+        for (Account sub : account.subAccounts) {
+            if (venue.version >= 5 && account.blocked && !sub.blocked) {
+                venue.count(Case.BLOCKED_WITH_PARENT);
+                sub.blocked = sub.blockedWithParent = true;
+                cancelling.cancelWithParent(sub);
+            } else if (!account.blocked && sub.blockedWithParent) {
+                sub.blocked = sub.blockedWithParent = false;
+            }
         }
     }
 

@@ -14,6 +14,7 @@ final class Memory {
     private Counts counts = new Counts();
     private long heap = LARGEST_HEAP;
     private long holdings;
+    private long gainingOrders;
 
     static final class Counts {
         long mostOrders;
@@ -131,7 +132,9 @@ final class Memory {
     }
 
     void checkOrder(Order order) {
-        long fromEarlierFills = order.waits() ? 0 : HOLDING_BYTES * Math.max(0, holdings - counts.mostHoldings);
+        long fromEarlierFills = order.waits() || (venue.version >= 5 && claimsHolding(order))
+                ? 0
+                : HOLDING_BYTES * Math.max(0, holdings - counts.mostHoldings);
         long footprint = after(accepting(order)).footprint() - fromEarlierFills;
         venue.countIf(footprint == counts.footprint() && footprint > room(), Case.ORDER_NEEDS_NO_MEMORY);
         int sixteenths = order.account.openOrders >= OpenOrders.LARGE_ACCOUNT ? 14 : 15;
@@ -143,9 +146,7 @@ final class Memory {
 
     /** The order must not yet be counted as open, unless it is being released. */
     Consumer<Counts> accepting(Order order) {
-        boolean newHolding = order.instrument.perpetual
-                ? order.position.exposure() == 0
-                : order.gainedAssetId() != Numbers.MARGIN_ASSET;
+        boolean newHolding = claimsHolding(order);
         boolean newPlace = order.waits() || (order.mayRest() && order.stage == Order.Stage.ACTIVE);
         return next -> {
             next.mostOrders = Math.max(next.mostOrders, newPlace ? venue.openOrders + 1 : 0);
@@ -154,7 +155,37 @@ final class Memory {
             } else {
                 next.mostHoldings = Math.max(next.mostHoldings, holdings + (newHolding ? 1 : 0));
             }
+            if (venue.version >= 5 && newHolding) {
+                claimHolding(next);
+            }
         };
+    }
+
+    /** For a move of funds. */
+    void takeHolding() {
+        long footprint = after(this::claimHolding).footprint();
+        venue.check(
+                footprint == counts.footprint() || footprint <= room() * 15 / 16,
+                RejectReason.VenueFull,
+                Case.NO_MEMORY_FOR_MOVE);
+        apply(this::claimHolding);
+    }
+
+    /** @param change 1 when it has become open, and -1 when it has ended */
+    void countOpen(Order order, int change) {
+        gainingOrders += isGaining(order) ? change : 0;
+    }
+
+    private void claimHolding(Counts next) {
+        next.mostHoldings = Math.max(next.mostHoldings, holdings + gainingOrders + 1);
+    }
+
+    private static boolean claimsHolding(Order order) {
+        return isGaining(order) || (order.instrument.perpetual && !order.waits() && order.position.exposure() == 0);
+    }
+
+    private static boolean isGaining(Order order) {
+        return !order.instrument.perpetual && order.gainedAssetId() != Numbers.MARGIN_ASSET;
     }
 
     Consumer<Counts> oneMoreExpiring() {

@@ -52,6 +52,7 @@ final class OpenOrders {
         order.session.add(order);
         order.account.openOrders++;
         venue.openOrders++;
+        venue.memory.countOpen(order, 1);
         if (order.display != 0) {
             order.account.icebergs++;
             venue.icebergs.add(order);
@@ -101,6 +102,7 @@ final class OpenOrders {
         order.session.remove(order);
         order.account.openOrders--;
         venue.openOrders--;
+        venue.memory.countOpen(order, -1);
         venue.memory.recount(order.position);
         if (order.display != 0) {
             order.account.icebergs--;

@@ -484,6 +484,18 @@ final class Outputs {
                         .reportNumber(session.firm.reports));
     }
 
+    /** By a mass quote. There is no response, but there can be a report. */
+    void quoteChanged(Order quote, FixExecType type) {
+        if (venue.version >= 5) {
+            venue.countIf(quote.session.speaksFix, Case.QUOTE_REPORTED_BY_FIX);
+            fix.report(quote.session, quote, type, false, report -> {
+                if (type == FixExecType.Cancelled) {
+                    report.cancelReason(CancelReason.Requested);
+                }
+            });
+        }
+    }
+
     void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
         tellEngine(
                 session,
@@ -496,7 +508,7 @@ final class Outputs {
                         .reportNumber(session.firm.reports)
                         .received(session.received)
                         .resumeLimit(session.resumeLimit)
-                        .reportsKept(session.reportsKept)
+                        .reportsKept(bar == LogonBar.HistoryLost ? session.firstLostReport - 1 : session.reportsKept)
                         .accepted(accepted)
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)

@@ -27,6 +27,9 @@ final class Rollback {
     void finish(int earlierVersion) {
         if (earlierVersion == Governance.FIRST_VERSION) {
             leaveVersionFour();
+        } else {
+            venue.accounts.values().forEach(account -> account.blockedWithParent = false);
+            venue.sessions.values().forEach(session -> session.firstLostReport = 0);
         }
     }
 

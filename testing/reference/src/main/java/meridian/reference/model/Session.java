@@ -36,6 +36,10 @@ final class Session {
     boolean disabled;
     boolean ordersOnly;
     boolean readOnly;
+    boolean isKey;
+    /** Whether a loss of records has come since it was given its credential. */
+    boolean outlivedALoss;
+
     int roles;
     boolean speaksFix;
     boolean locked;
@@ -57,6 +61,7 @@ final class Session {
     long resumeLimit;
     long reportsKept;
     long origin;
+    long firstLostReport;
 
     // Of a firm's first session.
     final List<Session> laterSessions = new ArrayList<>();
@@ -65,7 +70,7 @@ final class Session {
     /** 0 for a session that has no rate limit. */
     private long intervalNanos;
 
-    private long perSecond;
+    long perSecond;
 
     private long dueNanos;
 
@@ -106,6 +111,7 @@ final class Session {
 
     void setCredential(IntUnaryOperator byteAt) {
         passwordMark = 0;
+        outlivedALoss = false;
         for (int place = 0; place < 8; place++) {
             passwordMark |= ((byteAt.applyAsInt(8 + place) ^ byteAt.applyAsInt(40 + place)) & 0xFFL) << 8 * place;
         }

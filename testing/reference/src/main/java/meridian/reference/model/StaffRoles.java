@@ -11,6 +11,7 @@ import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -89,7 +90,9 @@ final class StaffRoles {
             return change.sessionId() == sender.id ? ALL : isStaff(change.sessionId()) ? 0 : MEMBERS;
         }
         if (request instanceof DisableSessionDecoder change) {
-            return isStaff(change.sessionId()) ? 0 : MEMBERS | SUPERVISION;
+            Session named = venue.sessions.get(change.sessionId());
+            boolean enablesKey = venue.version >= 5 && change.disabled() == Flag.No && named != null && named.isKey;
+            return isStaff(change.sessionId()) ? 0 : enablesKey ? MEMBERS : MEMBERS | SUPERVISION;
         }
         return switch (request.sbeTemplateId()) {
             case DepositDecoder.TEMPLATE_ID, FundInsuranceDecoder.TEMPLATE_ID -> CUSTODY;

@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static meridian.reference.model.Rejection.require;
 import static meridian.reference.model.Rejection.requireAtMost;
 
+import java.util.List;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
 
@@ -45,7 +46,7 @@ final class Stops {
         venue.tags.onReplaced(order);
     }
 
-    /** Returns the meetings of the order. */
+    /** Returns its work, beyond the 10 that any release counts as. */
     int release(Order order) {
         CancelReason voidReason = order.voidReason(venue);
         if (voidReason != null) {
@@ -57,6 +58,7 @@ final class Stops {
         venue.countIf(order.partner != null, Case.PAIR_ENDED_BY_RELEASE);
         cancelling.cancelPartnerOf(order);
         openOrders.stopWaiting(order);
+        int lookedAt = venue.version >= 5 && order.reduceOnly && isObstructed(order) ? clearItsSide(order) : 0;
         if (order.reduceOnly) {
             cutToPosition(order);
         }
@@ -64,7 +66,7 @@ final class Stops {
         outputs.triggered(order, refusal);
         if (refusal != null) {
             cancelling.cancel(order, CancelReason.TriggerRefused);
-            return 0;
+            return lookedAt;
         }
         openOrders.activate(order);
         venue.releasing = true;
@@ -72,7 +74,7 @@ final class Stops {
         venue.releasing = false;
         venue.countIf(order.filled > 0, Case.RELEASED_ORDER_EXECUTES);
         venue.countIf(order.open > 0, Case.RELEASED_ORDER_RESTS);
-        return meetings;
+        return lookedAt + 10 * meetings;
     }
 
     private void checkValues(Order order, long price, long quantity, long trigger) {
@@ -85,6 +87,34 @@ final class Stops {
         venue.countIf(
                 reached && !order.queue.reaches(order.queue.present(), trigger), Case.STOP_REACHED_ONLY_BY_EXTREME);
         require(!reached, RejectReason.WouldTrigger, extreme, trigger);
+    }
+
+    private boolean isObstructed(Order order) {
+        long quantity = Math.min(order.open, order.position.opposite(order.side));
+        if (quantity == 0 || order.position.isClosedBy(order.side, quantity)) {
+            return false;
+        }
+        long price = order.atMarket ? order.instrument.bandEdge(order.side) : order.price;
+        Order trial = new Order(order.id, order.account, order.instrument, order.side, price, quantity);
+        trial.session = order.session;
+        trial.timeInForce = order.timeInForce;
+        trial.reduceOnly = true;
+        return Rejection.reasonOf(() -> trading.checkRiskAndBook(trial)) != null;
+    }
+
+    /** Returns how many orders it has looked at. */
+    private int clearItsSide(Order order) {
+        List<Order> first = order.account.sessions.stream()
+                .flatMap(session -> session.ordersOn(order.instrument.id).sorted(Order.BY_ID))
+                .limit(Cancelling.MAX_PER_RECORD)
+                .toList();
+        venue.count(order.mayRest() ? Case.WAY_MADE_FOR_RESTING_STOP : Case.WAY_MADE_FOR_IMMEDIATE_STOP);
+        cancelling.cancelEach(
+                first.stream()
+                        .filter(other -> other.side == order.side && other.stage == Order.Stage.ACTIVE)
+                        .toList(),
+                CancelReason.ReduceOnly);
+        return first.size();
     }
 
     private void cutToPosition(Order order) {

@@ -29,12 +29,13 @@ final class SubAccounts {
         require(!venue.accounts.containsKey(request.accountId()), RejectReason.AlreadyExists);
         Account parent = venue.account(request.parentId());
         require(parent.parent == null, RejectReason.InvalidField);
-        require(parent.subAccounts < MAX_PER_PARENT, RejectReason.TooManySubAccounts);
+        require(parent.subAccounts.size() < MAX_PER_PARENT, RejectReason.TooManySubAccounts);
         Account account = membership.open(
                 request.accountId(), parent.clearingSessionId, parent.maxOpenOrders, parent.maxIcebergs);
         account.feeTier = parent.feeTier;
         account.parent = parent;
-        parent.subAccounts++;
+        parent.subAccounts.add(0, account);
+        account.blocked = account.blockedWithParent = venue.version >= 5 && parent.blocked;
     }
 
     void moveFunds(Session sender, MoveFundsDecoder request) {
@@ -50,6 +51,9 @@ final class SubAccounts {
                 RejectReason.StaleIndex,
                 Case.UNPRICED_MOVE);
         requireAtMost(amount, from.free(assetId), RejectReason.InsufficientFunds);
+        if (venue.version >= 5 && assetId != Numbers.MARGIN_ASSET && to.funds(assetId).balance == 0) {
+            venue.memory.takeHolding();
+        }
         venue.count(Case.FUNDS_MOVED);
         credit(from, assetId, -amount, to);
         credit(to, assetId, amount, from);

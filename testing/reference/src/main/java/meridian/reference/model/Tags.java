@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
@@ -20,9 +21,15 @@ final class Tags {
     private final Venue venue;
     private final Map<Account, Map<String, Order>> byAccount = new HashMap<>();
     private final Queue<Ended> ended = new ArrayDeque<>();
+    /** By session ID, oldest first. */
+    private final Map<Integer, Queue<Ended>> kept = new TreeMap<>();
+
+    private long keptCount;
+    // Neither of these counts the kept ones.
+    private final Map<Account, Integer> countByAccount = new HashMap<>();
     private long count;
 
-    private record Ended(Account account, String tag, long runningNanos) {}
+    private record Ended(Account account, int sessionId, String tag, long runningNanos) {}
 
     Tags(Venue venue) {
         this.venue = venue;
@@ -64,7 +71,7 @@ final class Tags {
 
     void checkRoom(Account account) {
         venue.check(
-                of(account).size() < 3 * (venue.memory.room() / 640 - count),
+                countByAccount.getOrDefault(account, 0) < 3 * (venue.memory.room() / 640 - count),
                 RejectReason.VenueFull,
                 Case.NO_PLACE_FOR_TAG);
         venue.memory.checkExtra(this::countOneMore);
@@ -73,6 +80,7 @@ final class Tags {
     void take(Order order, String text) {
         venue.memory.apply(this::countOneMore);
         count++;
+        countByAccount.merge(order.account, 1, Integer::sum);
         order.tag = text;
         byAccount.computeIfAbsent(order.account, first -> new HashMap<>()).put(text, order);
     }
@@ -87,7 +95,7 @@ final class Tags {
     }
 
     void end(Order order) {
-        ended.add(new Ended(order.account, order.tag, venue.runningNanos));
+        ended.add(new Ended(order.account, order.session.id, order.tag, venue.runningNanos));
     }
 
     void onTick() {
@@ -95,10 +103,39 @@ final class Tags {
                 taken < MAX_PER_TICK && !ended.isEmpty() && venue.runningNanos - ended.peek().runningNanos > KEPT_NANOS;
                 taken++) {
             Ended due = ended.remove();
-            of(due.account).remove(due.tag);
             count--;
-            venue.count(Case.TAG_FORGOTTEN);
+            countByAccount.merge(due.account, -1, Integer::sum);
+            if (venue.finalVersion >= 5) {
+                keep(due);
+            } else {
+                forget(due);
+            }
         }
+    }
+
+    private void keep(Ended due) {
+        Queue<Ended> own = kept.computeIfAbsent(due.sessionId, first -> new ArrayDeque<>());
+        if (own.size() == 4_096) {
+            forgetOldestOf(own);
+        }
+        for (int times = 0; times < 2 && keptCount >= venue.memory.room() / 4_096; times++) {
+            venue.count(Case.KEPT_TAG_DISPLACED);
+            forgetOldestOf(kept.values().stream()
+                    .reduce((most, next) -> next.size() > most.size() ? next : most)
+                    .orElseThrow());
+        }
+        own.add(due);
+        keptCount++;
+    }
+
+    private void forgetOldestOf(Queue<Ended> ofSession) {
+        forget(ofSession.remove());
+        keptCount--;
+    }
+
+    private void forget(Ended tag) {
+        of(tag.account).remove(tag.tag);
+        venue.count(Case.TAG_FORGOTTEN);
     }
 
     private Map<String, Order> of(Account account) {

@@ -49,6 +49,16 @@ final class Timers {
         }
     }
 
+    void onTimelineStarted() {
+        if (venue.version >= 5) {
+            List<Session> timed = List.copyOf(running);
+            running.clear();
+            timed.forEach(session -> session.timerNanos = Math.min(session.timerNanos, venue.nowNanos - 1));
+            running.addAll(timed);
+            venue.countIf(!timed.isEmpty(), Case.TIMER_ENDED_BY_TIMELINE);
+        }
+    }
+
     boolean areAllOff() {
         return running.isEmpty();
     }

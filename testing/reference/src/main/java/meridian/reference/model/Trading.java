@@ -129,7 +129,9 @@ final class Trading {
         boolean onlyLowers = price == order.price && open < order.open;
         Order reserving = onlyLowers ? order : checkedInPlaceOf(order, price, open);
 
-        boolean keepsPlace = onlyLowers && order.instrument.rules >= 2;
+        boolean staysMaker = venue.version >= 5 && order.timeInForce == TimeInForce.PostOnly && order.crossed() != null;
+        boolean keepsPlace = onlyLowers && (order.instrument.rules >= 2 || staysMaker);
+        venue.countIf(keepsPlace && order.instrument.rules == 1, Case.CROSSED_POST_ONLY_KEEPS_PLACE);
         cancelling.showAtMost(order, keepsPlace ? open : 0);
         order.amend(price, open, reserving);
         outputs.replaced(order, keepsPlace, outcome);

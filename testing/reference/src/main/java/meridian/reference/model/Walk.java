@@ -60,7 +60,10 @@ final class Walk {
             if (!meetsAnother(price)) {
                 return false;
             }
-            take(price, iceberg.open - iceberg.shown);
+            long rest = iceberg.open - iceberg.shown;
+            long first = venue.version >= 5 ? Math.min(iceberg.display, rest) : rest;
+            take(price, first);
+            take(price, rest - first);
         }
         return true;
     }

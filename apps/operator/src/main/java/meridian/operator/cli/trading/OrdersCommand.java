@@ -33,7 +33,7 @@ public final class OrdersCommand extends TraderCommand {
     @Option(
             names = "--tag",
             paramLabel = "TAG",
-            description = "Only this order, even if it has ended in the last two minutes.")
+            description = "Only this order, even if it is among its session's last to have ended.")
     private String tag;
 
     @Override

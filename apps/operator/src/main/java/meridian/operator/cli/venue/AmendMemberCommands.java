@@ -11,6 +11,7 @@ import meridian.client.query.SessionTerms;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Venue;
+import meridian.protocol.Unchanged;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
@@ -64,7 +65,10 @@ public final class AmendMemberCommands {
             int icebergs = requireNonNullElse(maxIcebergs, account.maxIcebergs());
             return request(
                     "Account %d now has --max-open-orders %d --max-icebergs %d".formatted(accountId, orders, icebergs),
-                    operator -> operator.amendAccount(accountId, orders, icebergs),
+                    operator -> GuardedChange.or(
+                            operator.amendAccount(
+                                    accountId, orders, icebergs, Unchanged.of(maxOpenOrders, maxIcebergs)),
+                            () -> operator.amendAccount(accountId, orders, icebergs)),
                     explaining("--max-open-orders must be from 1 to 1000000, and --max-icebergs from 0 to 20000"));
         }
     }
@@ -97,7 +101,15 @@ public final class AmendMemberCommands {
             return request(
                     "Session %d now has --orders-per-second %d --burst %d --firm-bps %d --%scancel-on-disconnect"
                             .formatted(amendedSessionId, rate, atOnce, firm, cancels ? "" : "no-"),
-                    operator -> operator.amendSession(amendedSessionId, cancels, rate, atOnce, firm),
+                    operator -> GuardedChange.or(
+                            operator.amendSession(
+                                    amendedSessionId,
+                                    cancels,
+                                    rate,
+                                    atOnce,
+                                    firm,
+                                    Unchanged.of(cancelOnDisconnect, ordersPerSecond, burst, firmBps)),
+                            () -> operator.amendSession(amendedSessionId, cancels, rate, atOnce, firm)),
                     explaining(
                             "--orders-per-second must be from 0 to 1000000000, --burst at least 1, and --firm-bps at most 9000"));
         }

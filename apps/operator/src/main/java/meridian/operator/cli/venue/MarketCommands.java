@@ -85,26 +85,32 @@ public final class MarketCommands {
         }
 
         private int resumeAll() {
-            List<Instrument> books = Catalogue.of(venue()).reference().instruments().stream()
+            long now = venue().presentSequence();
+            List<Instrument> books = venue().query(client -> client.atLeast(now).reference()).instruments().stream()
                     .filter(instrument -> instrument.status() == InstrumentStatus.CancelOnly)
                     .toList();
             try (OperatorClient operator = venue().operator()) {
                 var requests = books.stream()
-                        .map(book -> operator.setInstrumentStatus(book.id(), InstrumentStatus.Open))
+                        .map(book -> operator.setInstrumentStatus(
+                                book.id(), InstrumentStatus.Open, InstrumentStatus.CancelOnly))
                         .toList();
                 int opened = 0;
                 for (int i = 0; i < books.size(); i++) {
                     try {
-                        Venue.outcome(requests.get(i));
+                        int id = books.get(i).id();
+                        Venue.outcome(GuardedChange.or(
+                                requests.get(i), () -> operator.setInstrumentStatus(id, InstrumentStatus.Open)));
                         opened++;
                     } catch (RejectedException e) {
                         RejectReason reason = e.rejection().reason();
                         err().printf(
                                         "%s was not opened%s [%s].%n",
                                         books.get(i).symbol(),
-                                        reason == RejectReason.BookCrossed
-                                                ? ": its orders cross, so it needs 'meridian auction'"
-                                                : "",
+                                        switch (reason) {
+                                            case BookCrossed -> ": its orders cross, so it needs 'meridian auction'";
+                                            case StaleAmendment -> ": somebody has just changed its status";
+                                            default -> "";
+                                        },
                                         reason);
                     }
                 }

@@ -1,0 +1,73 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.SPOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalLong;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Maker;
+import meridian.core.fixture.Sender;
+import meridian.core.fixture.Trader;
+import meridian.protocol.Channel;
+import meridian.protocol.TimelineName;
+import meridian.protocol.sbe.TimelineCause;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a session can rely on in a new timeline, of which nobody knows how long ago the last one ended, or where. */
+class AfterAnOutageTest {
+    private final Exchange exchange = new Exchange(2);
+    private final Sender send = exchange.send;
+    private final Trader alice = exchange.trader(SPOT, 100_000);
+    private final Trader bob = exchange.trader(SPOT, 100_000);
+
+    @Test
+    void itsTimerHasRunOutThoughNoVenueTimeHasPassed() {
+        alice.buys(1).at(99);
+        Maker.of(alice).cancelsAfter(20_000);
+
+        send.startTimeline(7, TimelineCause.ColdStart);
+        bob.sells(1).at(99);
+
+        alice.hears("cancelled #1: 1 TimerExpired");
+    }
+
+    @Test
+    void itGoesOnWithABlankNameFromWhereEachLossHasLeftIt() {
+        long first = tradeAndLose(7);
+        long second = tradeAndLose(8);
+
+        assertThat(lostAfter(first + 1)).isEmpty();
+        assertThat(lostAfter(second + 1)).isEmpty();
+        assertThat(lostAfter(second)).hasValue(first);
+        assertThat(lostAfter(second + 2)).hasValue(first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X11: without a timeline, new responses cannot be told from lost ones",
+            withExceptions = AssertionError.class)
+    void aClientThatNamesNoTimelineAndHasLostNothingResumesASecondTime() {
+        tradeAndLose(7);
+        send.login(alice.session());
+        alice.buys(1).at(99);
+
+        assertThat(lostAfter(exchange.core.lastNumber(Channel.RESPONSE, alice.session()) + 1))
+                .isEmpty();
+    }
+
+    /** Returns the last response that stands. */
+    private long tradeAndLose(long timelineId) {
+        send.login(alice.session());
+        alice.buys(1).at(99);
+        send.startTimeline(timelineId, TimelineCause.Restored);
+        return exchange.core.lastNumber(Channel.RESPONSE, alice.session());
+    }
+
+    private OptionalLong lostAfter(long firstResponse) {
+        return exchange.core
+                .control()
+                .responseHistory(alice.session(), firstResponse)
+                .lostAfter(TimelineName.NONE, firstResponse);
+    }
+}

@@ -1,0 +1,61 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.PERPETUAL;
+import static meridian.core.fixture.Exchange.level;
+
+import java.io.IOException;
+import java.util.List;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Sender;
+import meridian.core.fixture.Trader;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.RejectReason;
+import org.junit.jupiter.api.Test;
+
+class SubAccountsTest {
+    private final Exchange exchange = new Exchange(2);
+    private final Sender send = exchange.send;
+    private final Trader parent = exchange.trader(PERPETUAL, 1_000);
+    private final Trader first = open(101);
+    private final Trader second = open(102);
+
+    @Test
+    void aParentsBlockCancelsTheirOrdersAndHoldsForLaterOnesToo() throws IOException {
+        for (int count = 0; count < 150; count++) {
+            first.buys(1).at(99);
+            second.buys(1).at(99);
+        }
+
+        send.block(parent.account(), Flag.Yes);
+        exchange.expectBids(PERPETUAL, level(100, 99));
+        exchange.goOnBesideACopy();
+        send.tick();
+
+        exchange.expectBids(PERPETUAL);
+        for (Trader each : List.of(first, second, open(103))) {
+            each.buys(1).at(99);
+            each.isRefused(RejectReason.AccountBlocked);
+        }
+        send.block(first.account(), Flag.No);
+        exchange.expectOperator("rejected: AccountBlocked 0");
+    }
+
+    @Test
+    void liftingItLeavesTheirOwnBlocks() {
+        send.block(first.account(), Flag.Yes);
+        send.block(parent.account(), Flag.Yes);
+
+        send.block(parent.account(), Flag.No);
+
+        first.buys(1).at(99);
+        first.isRefused(RejectReason.AccountBlocked);
+        second.buys(1).at(99);
+        second.hears("accepted #1: Buy 1 at 99");
+    }
+
+    private Trader open(int account) {
+        send.openSubAccount(account, parent.account());
+        send.deposit(account, Exchange.DOLLARS, 100_000);
+        return exchange.session(account, PERPETUAL, session -> {});
+    }
+}
