@@ -148,8 +148,9 @@ class VenueCommandsTest {
                                 cluster.directory().toString())
                         .output())
                 .contains("end with a blank");
-        succeed("deposit 30 1 USD --reference " + "a".repeat(500));
-        assertThat(refusal("deposit 30 1 USD --reference " + "a".repeat(500))).contains("DuplicateReference");
+        succeed("deposit 30 1 USD --reference " + "a".repeat(128));
+        assertThat(refusal("deposit 30 1 USD --reference " + "a".repeat(128))).contains("DuplicateReference");
+        assertThat(refusal("deposit 30 1 USD --reference " + "a".repeat(129))).contains("at most 128 characters");
 
         assertThat(succeed("account --session 30")).contains("3.500000 USD");
         assertThatThrownBy(() -> cluster.venue().as(30).query(client -> client.transfer(References.of("wire-30"))))
