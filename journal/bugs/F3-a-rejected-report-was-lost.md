@@ -80,7 +80,7 @@ The argument above stands, so the venue no longer has to know what an engine too
 
 ## Test
 
-`ReportRecoveryTest.aRejectThatIsLostWithItsFrontEndLeavesAHoleThatTheFirmSeesAndFills` replaces the test that was expected to fail. `StockEnginesTest.whenItFetchesThemByTheirNumbers` fetches with both QuickFIX engines.
+`ReportRecoveryTest.aRejectThatIsLostWithItsFrontEndLeavesAHoleThatTheFirmSeesAndFills` shows the recovery. `aRejectThatIsLostWithItsFrontEndStillEarnsARepeat` is expected to fail, for the reason above. A trader has no recovery session, and must ask for the status of its orders. `StockEnginesTest.whenItFetchesThemByTheirNumbers` fetches with both QuickFIX engines.
 
 ## Cost
 

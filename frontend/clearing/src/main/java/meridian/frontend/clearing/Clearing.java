@@ -61,7 +61,7 @@ public final class Clearing extends FrontEnd {
     private final Network network;
     private final Ingress ingress;
     private final Int2ObjectHashMap<Engine> engines = new Int2ObjectHashMap<>();
-    private final Listings listings;
+    private Listings listings;
     private final RequestRoom requestRoom = new RequestRoom();
     private final Semaphore firmsPlaces = new Semaphore(MAX_FIRMS);
     private final Semaphore tradersPlaces = new Semaphore(MAX_TRADERS);
@@ -122,6 +122,7 @@ public final class Clearing extends FrontEnd {
     @Override
     protected void onGap() {
         allEngines.forEach(Engine::forgetOutput);
+        listings = new Listings(replicas(), clock()); // A new timeline may give a lost listing's ID to another.
     }
 
     @Override

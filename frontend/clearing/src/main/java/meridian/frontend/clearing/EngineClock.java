@@ -18,6 +18,12 @@ final class EngineClock {
     /** A message that seems later than this has the engine's clock tested. */
     private static final long DOUBT_MILLIS = 250;
 
+    /** An engine whose clock is so far behind still has its orders taken before it has been tested. */
+    private static final long LATE_LOGON_MILLIS = 1_000;
+
+    /** An engine may be slow to answer the first, while it catches up. */
+    private static final int QUICK_TESTS = 3;
+
     private static final long TEST_INTERVAL_NANOS = SECONDS.toNanos(5);
 
     /** Within the time for which the venue remembers the ClOrdID of an order that has ended. */
@@ -33,17 +39,42 @@ final class EngineClock {
     private long testedNanos;
     private int tests;
 
-    EngineClock(long logonEpochMilli, long nowNanos) {
-        localMinusEngineMillis = NANOSECONDS.toMillis(nowNanos) - logonEpochMilli;
-        testedNanos = nowNanos - TEST_INTERVAL_NANOS;
+    private boolean awaitsAnswer;
+
+    /** Whether nothing is known yet of the engine's clock. */
+    private boolean isUnknown;
+
+    private long loggedOnNanos;
+
+    /**
+     * A Logon may have been held up for any time, so it says nothing by itself. But if it is about right by this machine's wall clock,
+     * then so is the engine's.
+     */
+    EngineClock(long logonEpochMilli, long cameEpochMilli, long cameNanos) {
+        long lateMillis = cameEpochMilli - logonEpochMilli;
+        isUnknown = lateMillis < -DOUBT_MILLIS || lateMillis > LATE_LOGON_MILLIS;
+        localMinusEngineMillis = NANOSECONDS.toMillis(cameNanos) - Math.max(logonEpochMilli, cameEpochMilli);
+        testedNanos = cameNanos - TEST_INTERVAL_NANOS;
+        loggedOnNanos = cameNanos;
+    }
+
+    /** The Logon had not been answered by then. */
+    void notLoggedOnAt(long nowNanos) {
+        loggedOnNanos = nowNanos;
     }
 
     void onMessage(FixMessage message, long nowNanos) {
         long sentMilli = message.epochMilli(Tag.SENDING_TIME);
+        if (isUnknown) {
+            isUnknown = false;
+            localMinusEngineMillis =
+                    leastApartMillis(loggedOnNanos, sentMilli); // It has waited for the Logon's answer.
+        }
         if (message.type() == Fix.HEARTBEAT
                 && message.has(Tag.TEST_REQ_ID)
                 && message.text(Tag.TEST_REQ_ID).equals(testId())) {
-            localMinusEngineMillis = Math.max(localMinusEngineMillis, NANOSECONDS.toMillis(testedNanos) - sentMilli);
+            awaitsAnswer = false;
+            localMinusEngineMillis = Math.max(localMinusEngineMillis, leastApartMillis(testedNanos, sentMilli));
         }
         long apartMillis = NANOSECONDS.toMillis(nowNanos) - sentMilli;
         localMinusEngineMillis = Math.min(localMinusEngineMillis, apartMillis);
@@ -52,12 +83,19 @@ final class EngineClock {
 
     /** The TestRequest that is due, or null. */
     SessionMessage test(long nowNanos) {
-        if (delayMillis <= DOUBT_MILLIS || nowNanos - testedNanos < TEST_INTERVAL_NANOS) {
+        boolean mayAsk = (tests < QUICK_TESTS && !awaitsAnswer) || nowNanos - testedNanos >= TEST_INTERVAL_NANOS;
+        if (!mayAsk || (!isUnknown && delayMillis <= DOUBT_MILLIS)) {
             return null;
         }
         testedNanos = nowNanos;
         tests++;
+        awaitsAnswer = true;
         return SessionMessage.testRequest(testId());
+    }
+
+    /** Some engines give only whole seconds. The middle of that second is then wrong by no more than an order's deadline has to spare. */
+    private static long leastApartMillis(long askedNanos, long answeredMilli) {
+        return NANOSECONDS.toMillis(askedNanos) - answeredMilli - (answeredMilli % 1_000 == 0 ? 500 : 0);
     }
 
     /** For the last message. */

@@ -189,6 +189,10 @@ final class FixConnection extends ClientConnection {
         waiveCostOfFrame();
     }
 
+    long lastHeardNanos(long nowNanos) {
+        return nowNanos - nanosSinceHeard(nowNanos);
+    }
+
     FixWriter newWriter() {
         return new FixWriter(ownCompId, compId);
     }
@@ -212,6 +216,9 @@ final class FixConnection extends ClientConnection {
             return;
         }
         tested = false;
+        if (!loggedIn()) {
+            message.checkWhole();
+        }
         lastMsgSeqNum = message.integer(Tag.MSG_SEQ_NUM);
         if (logon == null && message.type() == Fix.HEARTBEAT) {
             send(refusalOf(isAvailable() ? "available" : "unavailable"));

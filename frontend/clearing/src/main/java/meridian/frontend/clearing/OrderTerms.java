@@ -10,6 +10,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.regex.Pattern;
+import meridian.protocol.FixedTerms;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.OrderType;
@@ -41,9 +42,6 @@ final class OrderTerms {
     private static final String DO_NOT_INCREASE = "E";
     private static final Pattern EXEC_INST = Pattern.compile("[6E]( [6E])?");
 
-    /** An order that had one of these ignored would trade in a way that its sender has forbidden. */
-    private static final int[] UNSUPPORTED = {Tag.MIN_QTY, Tag.EFFECTIVE_TIME, Tag.MAX_SHOW};
-
     final OrderType type;
     final TriggerKind triggerKind;
     final TriggerSource triggerSource;
@@ -51,6 +49,10 @@ final class OrderTerms {
     final TimeInForce timeInForce;
     final boolean isReduceOnly;
     final long expiryNanos;
+
+    /** The {@link FixedTerms} that a replace says its order does not have. */
+    final long ruledOut;
+
     final BigDecimal price;
     final BigDecimal trigger;
     final BigDecimal quantity;
@@ -59,9 +61,7 @@ final class OrderTerms {
 
     /** Throws {@link FixFormatException} for the first field that cannot be used. */
     OrderTerms(FixMessage message, boolean isReplace) {
-        for (int tag : UNSUPPORTED) {
-            require(!message.has(tag), tag);
-        }
+        UnsupportedTerms.refuse(message);
         char ordType = message.character(Tag.ORD_TYPE);
         triggerKind = triggerKind(ordType);
         boolean isLimit =
@@ -80,14 +80,37 @@ final class OrderTerms {
         require(instructions.isEmpty() || EXEC_INST.matcher(instructions).matches(), Tag.EXEC_INST);
         isReduceOnly = instructions.contains(DO_NOT_INCREASE);
         boolean isPostOnly = instructions.contains(PARTICIPATE_DO_NOT_INITIATE);
-        char lifetime = message.has(Tag.TIME_IN_FORCE) ? message.character(Tag.TIME_IN_FORCE) : DAY;
+        boolean statesLifetime = message.has(Tag.TIME_IN_FORCE);
+        boolean statesExpiry = message.has(Tag.EXPIRE_TIME) || message.has(Tag.EXPIRE_DATE);
+        char usualLifetime = isReplace && statesExpiry ? GOOD_TILL_DATE : DAY;
+        char lifetime = statesLifetime ? message.character(Tag.TIME_IN_FORCE) : usualLifetime;
         timeInForce = timeInForce(lifetime, isLimit, isPostOnly);
         require(!isPostOnly || timeInForce == TimeInForce.PostOnly, Tag.EXEC_INST);
 
         long expiry = expiry(lifetime, message);
         boolean lasts = isPostOnly || timeInForce == TimeInForce.GoodTillCancel || triggerKind != TriggerKind.None;
         require(lasts || !isReplace, isLimit ? Tag.TIME_IN_FORCE : Tag.ORD_TYPE);
-        expiryNanos = !lasts || (isReplace && !message.has(Tag.TIME_IN_FORCE)) ? UNSTATED : expiry;
+        require(!lasts || !statesExpiry || lifetime == GOOD_TILL_DATE, Tag.TIME_IN_FORCE);
+        expiryNanos = !lasts || (isReplace && !statesLifetime && !statesExpiry) ? UNSTATED : expiry;
+        ruledOut = isReplace ? ruledOutBy(message) : 0;
+    }
+
+    private long ruledOutBy(FixMessage replace) {
+        long terms = FixedTerms.allBut(FixedTerms.bit(triggerKind));
+        if (!replace.laterField(Tag.TRIGGER_PRICE_TYPE).isEmpty()) {
+            terms |= FixedTerms.allBut(FixedTerms.bit(triggerSource));
+        }
+        if (!replace.laterField(Tag.SELF_MATCH_PREVENTION_INSTRUCTION).isEmpty()) {
+            terms |= FixedTerms.allBut(FixedTerms.bit(selfTradeRule));
+        }
+        if (replace.has(Tag.TIME_IN_FORCE)) {
+            terms |= FixedTerms.allBut(FixedTerms.bit(timeInForce)) & ~FixedTerms.bit(TimeInForce.PostOnly);
+        }
+        if (replace.has(Tag.EXEC_INST)) {
+            terms |= timeInForce == TimeInForce.PostOnly ? 0 : FixedTerms.bit(TimeInForce.PostOnly);
+            terms |= isReduceOnly ? 0 : FixedTerms.REDUCE_ONLY;
+        }
+        return terms;
     }
 
     /** Some engines send a 0 for a number that does not apply. */
@@ -143,9 +166,14 @@ final class OrderTerms {
     }
 
     private static long statedExpiry(FixMessage message) {
-        if (message.has(Tag.EXPIRE_TIME) || !message.has(Tag.EXPIRE_DATE)) {
-            return MILLISECONDS.toNanos(message.epochMilli(Tag.EXPIRE_TIME));
-        }
+        boolean hasDate = message.has(Tag.EXPIRE_DATE);
+        long time = message.has(Tag.EXPIRE_TIME) || !hasDate
+                ? MILLISECONDS.toNanos(message.epochMilli(Tag.EXPIRE_TIME))
+                : Long.MAX_VALUE;
+        return hasDate ? Math.min(time, endOfDate(message)) : time;
+    }
+
+    private static long endOfDate(FixMessage message) {
         try {
             return DAYS.toNanos(LocalDate.parse(message.text(Tag.EXPIRE_DATE), DateTimeFormatter.BASIC_ISO_DATE)
                             .toEpochDay()

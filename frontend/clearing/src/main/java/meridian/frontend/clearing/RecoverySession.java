@@ -2,6 +2,7 @@ package meridian.frontend.clearing;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import meridian.delivery.Asker;
 import meridian.delivery.topics.ReportCount;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
@@ -28,6 +29,7 @@ final class RecoverySession implements FixSession {
     private final Queue<SessionMessage> messages = new ArrayDeque<>();
     private final Queue<Waiting> requests = new ArrayDeque<>();
     private long lastSent;
+    private Asker introduction;
 
     // Of the first request, which goes through these in turn.
     private boolean awaitsCount;
@@ -104,6 +106,21 @@ final class RecoverySession implements FixSession {
             connection.serveSoon();
         }
         return work;
+    }
+
+    /** A replica lets a session read its firm's stream only once it has been asked for the count, and a fetch may turn to any replica. */
+    @Override
+    public void onSuppliedAfter(long number) {
+        introduction = new Asker() {
+            @Override
+            public void onAnswer(DirectBuffer answer, int offset, int length) {}
+
+            @Override
+            public boolean isWanted() {
+                return introduction == this && connection.isOpen();
+            }
+        };
+        clearing.replicas().askEach(ReportCount.TOPIC, ReportCount.question(sessionId), introduction);
     }
 
     @Override

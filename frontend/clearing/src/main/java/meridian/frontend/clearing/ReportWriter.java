@@ -1,5 +1,6 @@
 package meridian.frontend.clearing;
 
+import java.util.Set;
 import meridian.delivery.topics.Notations;
 import meridian.protocol.fix.CollateralReport;
 import meridian.protocol.fix.ExecutionReport;
@@ -17,6 +18,11 @@ import org.agrona.DirectBuffer;
 
 /** Writes each kind of report in FIX. No other part of this front end knows the kinds. */
 final class ReportWriter {
+
+    private static final Set<String> ORDER_REPORTS = Set.of(
+            String.valueOf(Fix.EXECUTION_REPORT),
+            String.valueOf(Fix.ORDER_CANCEL_REJECT),
+            String.valueOf(Fix.ORDER_MASS_CANCEL_REPORT));
 
     private final Clearing clearing;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -37,8 +43,7 @@ final class ReportWriter {
             return !reject.has(Tag.BUSINESS_REJECT_REASON)
                     || reject.integer(Tag.BUSINESS_REJECT_REASON) != Fix.UNSUPPORTED_MSG_TYPE;
         }
-        return !reject.has(Tag.REF_MSG_TYPE)
-                || reject.text(Tag.REF_MSG_TYPE).equals(String.valueOf(Fix.EXECUTION_REPORT));
+        return !reject.has(Tag.REF_MSG_TYPE) || ORDER_REPORTS.contains(reject.text(Tag.REF_MSG_TYPE));
     }
 
     /** Takes up the report that the other methods write. Returns false if it must wait for an answer from a replica. */

@@ -107,6 +107,7 @@ final class RequestWriter {
                 .postOnly(flag(terms.timeInForce == TimeInForce.PostOnly))
                 .reduceOnly(flag(terms.isReduceOnly));
         begin(new ReplaceStopEncoder())
+                .orderRef(terms.ruledOut)
                 .deadline(sentNanos + OrderEntry.ORDER_LIFETIME_NANOS)
                 .price(units(terms.price, notation.priceDecimals(), Tag.PRICE))
                 .quantity(units(terms.quantity, notation.quantityDecimals(), Tag.ORDER_QTY))

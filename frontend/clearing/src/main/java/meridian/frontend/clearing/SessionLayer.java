@@ -83,6 +83,7 @@ final class SessionLayer {
     }
 
     private void checkHeader(FixMessage message) {
+        message.checkWhole();
         message.checkValues();
         checkCompId(message, Tag.SENDER_COMP_ID, logon.compId());
         checkCompId(message, Tag.TARGET_COMP_ID, logon.targetCompId());
@@ -149,7 +150,8 @@ final class SessionLayer {
             session.send(SessionMessage.reject(number, flaw));
         }
         if (flaw.reason() == SessionRejectReason.COMP_ID_PROBLEM
-                || flaw.reason() == SessionRejectReason.SENDING_TIME_ACCURACY) {
+                || flaw.reason() == SessionRejectReason.SENDING_TIME_ACCURACY
+                || message.isEndless()) {
             session.logOut(flaw.getMessage());
         }
     }

@@ -1,15 +1,19 @@
 package meridian.frontend.clearing;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
+import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.sbe.FixRequestKind;
 
 /** A trader's session. Its requests go to an {@link OrderFlow}, and their answers come back in its stream, as a clearing firm's reports do. */
 final class TradingSession extends SequencedSession {
-    private static final int MAX_WAITING_MESSAGES = 16;
+    /** So many take most of a second to send. */
+    private static final int MANY_MESSAGES = 16;
+
     private static final long RESEND_PATIENCE_NANOS = SECONDS.toNanos(2);
     private static final long READING_AGAIN_NANOS = SECONDS.toNanos(1);
 
@@ -23,7 +27,7 @@ final class TradingSession extends SequencedSession {
     private final OrderFlow orders;
     private final String account;
     private final EngineClock engineClock;
-    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
     private boolean isEnding;
     private long received;
     private long progressNanos;
@@ -42,7 +46,9 @@ final class TradingSession extends SequencedSession {
         this.orders = orders;
         account = Integer.toString(accountId);
         progressNanos = backloggedNanos = clearing.clock().nanoTime();
-        engineClock = new EngineClock(logon.sentEpochMilli(), progressNanos);
+        long cameNanos = connection.lastHeardNanos(progressNanos);
+        long cameEpochNanos = clearing.clock().epochNanos() - (progressNanos - cameNanos);
+        engineClock = new EngineClock(logon.sentEpochMilli(), NANOSECONDS.toMillis(cameEpochNanos), cameNanos);
     }
 
     @Override
@@ -71,10 +77,20 @@ final class TradingSession extends SequencedSession {
         connection.serveSoon();
     }
 
+    /** These go out slowly, so reading must never wait for them: there may be a cancel behind. Nor must a gap that holds one back. */
     @Override
     public void send(SessionMessage message) {
-        if (!isEnding) {
+        if (isEnding) {
+            return;
+        }
+        if (message.type() == Fix.RESEND_REQUEST && waiting.size() > MANY_MESSAGES) {
+            waiting.addFirst(new Waiting(message, 0));
+        } else {
             waiting.add(new Waiting(message, orders.released()));
+        }
+        clearing.requestRoom().countKept(1);
+        if (waiting.size() > clearing.requestRoom().mostKept() && message.type() != Fix.LOGOUT) {
+            logOut("too many messages are waiting for an answer");
         }
     }
 
@@ -87,7 +103,7 @@ final class TradingSession extends SequencedSession {
 
     @Override
     public boolean isBacklogged() {
-        return super.isBacklogged() || orders.isFull() || waiting.size() > MAX_WAITING_MESSAGES;
+        return super.isBacklogged() || orders.isFull();
     }
 
     @Override
@@ -98,17 +114,20 @@ final class TradingSession extends SequencedSession {
     @Override
     public int serve(long nowNanos) {
         backloggedNanos = isBacklogged() ? nowNanos : backloggedNanos;
-        SessionMessage test = waiting.isEmpty() ? engineClock.test(nowNanos) : null;
-        if (test != null) {
-            send(test);
-        }
         if (isLoggedOn()) {
+            SessionMessage test = isEnding || reports.waitingMessages() > 1 ? null : engineClock.test(nowNanos);
+            if (test != null) {
+                reports.enqueue(test);
+            }
             watchNumbers(nowNanos);
+        } else {
+            engineClock.notLoggedOnAt(nowNanos);
         }
         if (!waiting.isEmpty()
                 && reports.waitingMessages() == 0
                 && waiting.element().requestsBefore() <= orders.answered()) {
             reports.enqueue(waiting.remove().message());
+            clearing.requestRoom().countKept(-1);
         }
         int work = super.serve(nowNanos);
         orders.onReported(reports.writer().takeAnswersSent());
@@ -119,6 +138,7 @@ final class TradingSession extends SequencedSession {
     public void stop() {
         super.stop();
         isEnding = true;
+        clearing.requestRoom().countKept(-waiting.size());
         waiting.clear();
         orders.close();
     }

@@ -16,6 +16,7 @@ public final class FixMessage {
     private static final int TAGS = 1024;
     private static final int MAX_IDENTIFIER_BYTES = 64;
     private static final int MAX_TAG_DIGITS = 9;
+    private static final int MAX_PASSED_OVER_BYTES = 1 << 20;
     private static final long SEPARATORS = 0x0101_0101_0101_0101L;
     private static final int SECOND_BYTES = "20270104-15:00:00".length();
 
@@ -27,6 +28,8 @@ public final class FixMessage {
     private long parsedEpochSecond = -1;
     private long generation;
     private int emptyTag;
+    private int bodyBytes;
+    private boolean hasStrayBytes;
 
     /** Where the value of each tag above the indexed ones starts. */
     private final Int2IntHashMap laterStarts = new Int2IntHashMap(-1);
@@ -35,26 +38,32 @@ public final class FixMessage {
         this.bytes = bytes;
     }
 
-    /** Finds the fields of a body that is known to end with a separator. Returns false if it is garbled. */
     boolean index(int from, int to) {
+        return index(from, to, to - from);
+    }
+
+    /** Finds the fields of a body, or of its beginning, that is known to end with a separator. Returns false unless MsgType is the first. */
+    boolean index(int from, int to, int wholeBytes) {
         generation++;
         if (!laterStarts.isEmpty()) {
             laterStarts.clear();
         }
         emptyTag = FixFormatException.NO_TAG;
-        int at = from;
-        while (at < to) {
+        bodyBytes = wholeBytes;
+        hasStrayBytes = false;
+        int previousTag = FixFormatException.NO_TAG;
+        for (int at = from; at < to; at++) {
             int tagEnd = Digits.end(bytes, at);
-            if (tagEnd == at || tagEnd - at > MAX_TAG_DIGITS || bytes[tagEnd] != '=') {
-                return false;
-            }
-            int tag = (int) Digits.read(bytes, at, tagEnd);
+            boolean isField = tagEnd > at && tagEnd - at <= MAX_TAG_DIGITS && bytes[tagEnd] == '=';
+            int tag = isField ? (int) Digits.read(bytes, at, tagEnd) : FixFormatException.NO_TAG;
             if (at == from && tag != Tag.MSG_TYPE) {
                 return false;
             }
             int start = tagEnd + 1;
-            at = nextSeparator(at);
-            if (at == start) {
+            at = Tag.givesLengthOf(previousTag, tag) ? endOfData(previousTag, start, to) : nextSeparator(at);
+            if (!isField) {
+                hasStrayBytes = true;
+            } else if (at == start) {
                 emptyTag = tag;
             } else if (tag < TAGS) {
                 starts[tag] = start;
@@ -63,9 +72,40 @@ public final class FixMessage {
             } else {
                 laterStarts.put(tag, start);
             }
-            at++;
+            previousTag = tag;
         }
         return has(Tag.MSG_TYPE);
+    }
+
+    /** Data may hold any bytes. If its length is wrong, nothing after it can be told from data. */
+    private int endOfData(int lengthTag, int start, int to) {
+        boolean isNumber = has(lengthTag)
+                && ends[lengthTag] - starts[lengthTag] <= MAX_TAG_DIGITS
+                && Digits.end(bytes, starts[lengthTag]) == ends[lengthTag];
+        long end = isNumber ? start + integer(lengthTag) : to;
+        if (end < to && bytes[(int) end] == Fix.SEPARATOR) {
+            return (int) end;
+        }
+        hasStrayBytes = true;
+        return to - 1;
+    }
+
+    boolean hasStrayBytes() {
+        return hasStrayBytes;
+    }
+
+    /** Whether it claims to be so long that the reader could be passing over later messages for hours. */
+    public boolean isEndless() {
+        return bodyBytes > MAX_PASSED_OVER_BYTES;
+    }
+
+    /** Throws if only a part of it could be read, which is good for nothing but to reject it by its number. */
+    public void checkWhole() {
+        if (bodyBytes > Fix.MAX_BODY_BYTES || hasStrayBytes) {
+            throw bodyBytes > Fix.MAX_BODY_BYTES
+                    ? FixFormatException.incorrect(Tag.BODY_LENGTH, FixReader.LENGTHS)
+                    : new FixFormatException(FixReader.FIELDS);
+        }
     }
 
     private int nextSeparator(int from) {
@@ -109,6 +149,11 @@ public final class FixMessage {
     public String text(int tag) {
         int start = startOf(tag);
         return new String(bytes, start, ends[tag] - start, StandardCharsets.US_ASCII);
+    }
+
+    /** Whether it has any tag that FIX 4.4 lacks. */
+    public boolean hasLaterFields() {
+        return !laterStarts.isEmpty();
     }
 
     /** For a tag that FIX 4.4 lacks. It is empty if the message has none. */

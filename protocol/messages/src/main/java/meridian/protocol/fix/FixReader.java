@@ -8,7 +8,8 @@ public final class FixReader {
     /** Some engines pad the body length with zeros. */
     private static final int MAX_LENGTH_DIGITS = 9;
 
-    private static final String LENGTHS = "BodyLength must be from 1 to " + Fix.MAX_BODY_BYTES;
+    static final String FIELDS = "MsgType must be the third field, and each field of the form tag=value";
+    static final String LENGTHS = "BodyLength must be from 1 to " + Fix.MAX_BODY_BYTES;
     private static final int ANY_VERSION_BYTES = "8=FIX".length();
     private static final int BEGIN_STRING_BYTES = "8=FIX.4.4".length();
 
@@ -22,14 +23,20 @@ public final class FixReader {
     private final Consumer<String> onGarbled;
     private int filled;
 
+    /** What is still to come of a message that is too long. */
+    private int unwanted;
+
     /** One that throws at a garbled message. */
     public FixReader(Consumer<FixMessage> handler) {
-        this(handler, reason -> {
+        this(((Consumer<FixMessage>) FixMessage::checkWhole).andThen(handler), reason -> {
             throw new FixFormatException(reason);
         });
     }
 
-    /** @param onGarbled is told why some bytes are passed over. Another version of FIX and too long a message still throw */
+    /**
+     * @param handler also gets messages that would be no better if they were sent again, and must {@link FixMessage#checkWhole check} for those
+     * @param onGarbled is told why some bytes are passed over. Another version of FIX still throws
+     */
     public FixReader(Consumer<FixMessage> handler, Consumer<String> onGarbled) {
         this.handler = handler;
         this.onGarbled = onGarbled;
@@ -55,6 +62,11 @@ public final class FixReader {
 
     /** Hands over the message that starts here and returns where the next may start, or 0 if it is not all there yet. */
     private int takeMessageAt(int start) {
+        if (unwanted > 0) {
+            int dropped = Math.min(unwanted, filled - start);
+            unwanted -= dropped;
+            return dropped == 0 ? 0 : start + dropped;
+        }
         int at = start;
         for (byte expected : Fix.PREFIX) {
             if (at == filled) {
@@ -76,13 +88,13 @@ public final class FixReader {
         if (at == filled) {
             return 0;
         }
-        if (bodyLength > Fix.MAX_BODY_BYTES) {
-            throw new FixFormatException(LENGTHS);
-        }
         if (bytes[at] != Fix.SEPARATOR || bodyLength == 0) {
             return passOver(start, LENGTHS);
         }
         int bodyStart = at + 1;
+        if (bodyLength > Fix.MAX_BODY_BYTES) {
+            return takeBeginning(bodyStart, bodyLength);
+        }
         int bodyEnd = bodyStart + bodyLength;
         if (bodyEnd + Fix.TRAILER_BYTES > filled) {
             return 0;
@@ -92,12 +104,30 @@ public final class FixReader {
         }
         if (!isChecksumAt(bodyEnd, Fix.checksum(bytes, start, bodyEnd))) {
             onGarbled.accept("the CheckSum is wrong");
-        } else if (message.index(bodyStart, bodyEnd)) {
+        } else if (message.index(bodyStart, bodyEnd)
+                && (!message.hasStrayBytes() || message.flag(Tag.POSS_DUP_FLAG))) {
             handler.accept(message);
         } else {
-            onGarbled.accept("MsgType must be the third field, and each field of the form tag=value");
+            onGarbled.accept(FIELDS);
         }
         return bodyEnd + Fix.TRAILER_BYTES;
+    }
+
+    /** For a message that is too long. Its header is enough to reject it. */
+    private int takeBeginning(int bodyStart, int bodyLength) {
+        int end = bodyStart + Fix.MAX_BODY_BYTES;
+        if (end > filled) {
+            return 0;
+        }
+        while (bytes[end - 1] != Fix.SEPARATOR) {
+            end--;
+        }
+        if (!message.index(bodyStart, end, bodyLength)) {
+            throw new FixFormatException(LENGTHS);
+        }
+        unwanted = bodyLength + Fix.TRAILER_BYTES;
+        handler.accept(message);
+        return bodyStart;
     }
 
     private int passOver(int start, String reason) {

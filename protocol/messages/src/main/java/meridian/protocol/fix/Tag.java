@@ -5,6 +5,7 @@ public final class Tag {
     public static final int ACCOUNT = 1;
     public static final int AVG_PX = 6;
     public static final int BEGIN_SEQ_NO = 7;
+    public static final int BODY_LENGTH = 9;
     public static final int CHECK_SUM = 10;
     public static final int CL_ORD_ID = 11;
     public static final int COMMISSION = 12;
@@ -44,7 +45,6 @@ public final class Tag {
     public static final int CXL_REJ_REASON = 102;
     public static final int ORD_REJ_REASON = 103;
     public static final int HEART_BT_INT = 108;
-    public static final int MIN_QTY = 110;
     public static final int MAX_FLOOR = 111;
     public static final int TEST_REQ_ID = 112;
     public static final int NET_MONEY = 118;
@@ -56,9 +56,7 @@ public final class Tag {
     public static final int LEAVES_QTY = 151;
     public static final int CASH_ORDER_QTY = 152;
     public static final int ACCRUED_INTEREST_AMT = 159;
-    public static final int EFFECTIVE_TIME = 168;
     public static final int SECONDARY_ORDER_ID = 198;
-    public static final int MAX_SHOW = 210;
     public static final int REF_TAG_ID = 371;
     public static final int REF_MSG_TYPE = 372;
     public static final int SESSION_REJECT_REASON = 373;
@@ -94,4 +92,16 @@ public final class Tag {
     public static final int SELF_MATCH_PREVENTION_INSTRUCTION = 2964;
 
     private Tag() {}
+
+    /** Whether the second is one of FIX 4.4's fields of the type data, and the first is its length. */
+    static boolean givesLengthOf(int lengthTag, int dataTag) {
+        if (dataTag != lengthTag + 1) {
+            return lengthTag == 93 && dataTag == 89; // SignatureLength and Signature.
+        }
+        return switch (dataTag) {
+            // SecureData, RawData, XmlData, and those whose names begin with Encoded.
+            case 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622 -> true;
+            default -> false;
+        };
+    }
 }

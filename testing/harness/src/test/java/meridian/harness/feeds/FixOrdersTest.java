@@ -184,6 +184,67 @@ class FixOrdersTest {
     }
 
     @Test
+    void noFieldThatChangesAnOrderIsIgnored() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            int number = 1;
+            for (String field : List.of(
+                    "211=0.5",
+                    "389=1",
+                    "423=1",
+                    "847=1",
+                    "336=X",
+                    "63=6",
+                    "1102=3100",
+                    "1138=0.1",
+                    "126=" + time(60))) {
+                alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|" + field);
+                assertThat(nextReport(alice)).as(field).containsAllEntriesOf(TradersEngine.parse("150=8|103=11"));
+            }
+            alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|211=0.0|63=0|423=2|21=1|5000=own");
+            alice.send("35=G|34=" + ++number + "|11=b|41=a|55=ETH-USD|54=1|40=2|38=1|44=2901|126=" + time(60));
+            alice.expect("11=a|150=0", "35=9|11=b|102=99");
+        }
+    }
+
+    @Test
+    void everyKindOfReportThatIsRejectedIsRepeated() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            int number = 1;
+            for (String request : List.of("35=F|11=a|41=none|55=ETH-USD|54=1", "35=q|11=b|530=7")) {
+                alice.send(request + "|34=" + ++number);
+                Map<Integer, String> report = nextReport(alice);
+                alice.send("35=3|34=" + ++number + "|45=" + report.get(34) + "|372=" + report.get(35) + "|373=10");
+                alice.expect("97=Y|35=" + report.get(35) + "|198=" + report.get(198));
+            }
+        }
+    }
+
+    @Test
+    void aCancelDoesNotWaitForTheAnswersToMessagesThatTheVenueDoesNotTake() throws Exception {
+        int unsupported = 1_000;
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            IntStream.range(0, unsupported).forEach(index -> alice.send("35=c|34=" + (2 + index)));
+            IntStream.range(0, 5).forEach(index -> alice.expect("35=j"));
+            alice.send("35=q|11=m|530=7|34=" + (2 + unsupported));
+            assertThat(Stream.generate(alice::next)
+                            .limit(unsupported / 2)
+                            .anyMatch(message -> message.get(35).equals("r")))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void anEngineWhoseClockIsWrongIsTestedAtOnce() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1|52=" + time(-7))) {
+            String testId = alice.testRequests.poll(60, SECONDS);
+            assertThat(testId).startsWith("CLOCK");
+            alice.send("35=0|34=2|112=" + testId + "|52=" + time(-7));
+            alice.send("35=D|34=3|11=a|52=" + time(-7) + BUY);
+            alice.expect("11=a|150=0");
+        }
+    }
+
+    @Test
     void aResentOrderMakesOneOrder() {
         try (StockTrader alice = stock(newTrader())) {
             alice.send("35=D|97=Y|11=a" + BUY);

@@ -157,6 +157,30 @@ class FixSessionRulesTest extends DropCopyScene {
         firm.expect("4 0 ping", "5 2 3 3");
     }
 
+    @ParameterizedTest
+    @CsvSource({"90, 91", "93, 89", "95, 96", "212, 213", "354, 355"})
+    void dataMayHoldAnyBytes(int lengthTag, int dataTag) {
+        send("1", 3, "112=ping|" + lengthTag + "=12|" + dataTag + "=|a|112=other|");
+        firm.expect("4 0 ping");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4_100, 40_000})
+    void aMessageThatIsTooLongIsRejectedAndUsesUpItsNumber(int bytes) {
+        String inner = framed("35=1|34=4|" + HEADER + "112=inner|");
+        send("1", 3, "112=long|212=" + (bytes + inner.length()) + "|213=" + "x".repeat(bytes) + inner + "|");
+        ping(4);
+        firm.expect("4 3 BodyLength must be from 1 to 4096", "5 0 ping");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no tag|", "354=99|355=short|"})
+    void aMessageThatIsMalformedEvenWhenItIsResentIsRejected(String flaw) {
+        send("1", 3, RESENT + "112=lost|" + flaw);
+        ping(4);
+        firm.expect("4 3 MsgType must be the third field, and each field of the form tag=value", "5 0 ping");
+    }
+
     @Test
     void anotherVersionOfFixEndsTheSession() {
         write(framed("35=0|34=3|" + HEADER).replace("4.4", "4.2"));

@@ -5,6 +5,7 @@ import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -15,6 +16,9 @@ import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A firm can see that it lacks a report, and can fetch it. */
 class ReportRecoveryTest extends DropCopyScene {
@@ -38,6 +42,19 @@ class ReportRecoveryTest extends DropCopyScene {
         venue.trade(10, 11, 1, MID, 1);
         firm.expect("5 8 3-1");
         assertThat(firm.reportNumbers).containsExactly(3L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F3: an engine never resends a Reject, so one that is lost earns no repeat",
+            withExceptions = AssertionError.class)
+    void aRejectThatIsLostWithItsFrontEndStillEarnsARepeat() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4");
+        firm.reject(2, Fix.BAD_SENDING_TIME);
+        venue.restartFrontEnds();
+
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30)).expect("4 A", "5 8 repeat 2-2");
     }
 
     @Test
@@ -77,6 +94,25 @@ class ReportRecoveryTest extends DropCopyScene {
 
         assertThat(recovery.replica()).isNotEqualTo(first.address());
         assertThat(fetched).hasSize((int) highest).isEqualTo(reportsOf(FIRM));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aSecondSessionsFetchGoesOnAtAnotherReplica(int frozen) {
+        tradeInBursts();
+        venue.openClearingSession(5, FIRM, "STANDBY");
+        ReportClient recovery = recovery(5);
+        recovery.highestReportNumber();
+        InetSocketAddress frontEnd = recovery.replica();
+        List<DirectBuffer> fetched = new ArrayList<>();
+
+        recovery.fetchFrom(1, (number, report, offset, length) -> {
+            fetched.add(ScriptedVenue.copy(report, offset, length));
+            venue.replicas.get(frozen).frozen = true;
+        });
+
+        assertThat(recovery.replica()).isEqualTo(frontEnd);
+        assertThat(fetched).isEqualTo(reportsOf(FIRM));
     }
 
     @Test

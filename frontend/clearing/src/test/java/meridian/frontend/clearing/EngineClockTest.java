@@ -1,0 +1,53 @@
+package meridian.frontend.clearing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixReader;
+import meridian.protocol.fix.FixWriter;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All times are true ones, in milliseconds since the engine sent its Logon. */
+class EngineClockTest {
+    private static final long EPOCH_MILLI = 1_800_000_000_007L;
+
+    private EngineClock clock;
+    private long delayMillis;
+    private long aheadMillis;
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "900, 0", "4000, 0", "4000, 60000", "4000, -60000", "4000, 2000", "0, 60000", "0, -60000"})
+    void anOrderIsAsOldAsItsLinkIsSlowWhateverTheEnginesClockSays(long delay, long ahead) {
+        delayMillis = delay;
+        aheadMillis = ahead;
+        clock = new EngineClock(EPOCH_MILLI + ahead, EPOCH_MILLI + delay, MILLISECONDS.toNanos(delay));
+        long answered = delay + 10;
+        SessionMessage test = clock.test(MILLISECONDS.toNanos(answered));
+
+        assertThat(ageOf(Fix.NEW_ORDER_SINGLE, answered + 1, body -> {})).isBetween(delay, delay + 100);
+        if (test != null) {
+            ageOf(Fix.HEARTBEAT, answered + 60, test.body());
+        }
+        assertThat(ageOf(Fix.NEW_ORDER_SINGLE, answered + 20_000, body -> {})).isBetween(delay, delay + 100);
+    }
+
+    private long ageOf(char type, long sentMillis, Consumer<FixWriter> body) {
+        FixWriter writer = new FixWriter("ENGINE", Fix.ORDERS)
+                .begin(type, 2, MILLISECONDS.toNanos(EPOCH_MILLI + aheadMillis + sentMillis));
+        body.accept(writer);
+        long nowNanos = MILLISECONDS.toNanos(sentMillis + delayMillis);
+        AtomicLong firstSentNanos = new AtomicLong();
+        new FixReader(message -> {
+                    clock.onMessage(message, nowNanos);
+                    firstSentNanos.set(clock.firstSentNanos(message, nowNanos));
+                })
+                .read(new UnsafeBuffer(writer.finish()), writer.offset(), writer.length());
+        return NANOSECONDS.toMillis(nowNanos - firstSentNanos.get());
+    }
+}
