@@ -5,11 +5,14 @@ import meridian.core.state.ClearingSession;
 import meridian.core.state.Order;
 import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.state.StopQueues;
 import meridian.core.state.Tag;
 import meridian.core.state.Tags;
 import meridian.core.store.Table;
 import meridian.core.wire.FixReports;
 import meridian.core.wire.Input;
+import meridian.protocol.Envelope;
+import meridian.protocol.FixedTerms;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FixExecType;
@@ -21,6 +24,8 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 
 /** Counts a trader's FIX message as received, finds the order that it names, and leaves the request that it carries to {@link Requests}. */
 final class FixRequests {
@@ -31,6 +36,7 @@ final class FixRequests {
     private final Tags tags;
     private final FixReports reports;
     private final FixRequestDecoder request;
+    private final ReplaceStopDecoder replace;
     private final ClearingSession engine;
     private final Account account;
     private final Order order;
@@ -47,6 +53,8 @@ final class FixRequests {
         this.tags = state.tags;
         this.reports = reports;
         request = reports.request;
+        replace = input.bind((buffer, block, length, version) ->
+                new ReplaceStopDecoder().wrap(buffer, block + Envelope.FIX_CARGO_OFFSET, length, version));
         engine = new ClearingSession(state.clearingSessions);
         account = new Account(state.accounts);
         order = new Order(state.orders);
@@ -140,7 +148,7 @@ final class FixRequests {
             return null;
         }
         request.getClOrdId(tag.bytes, 0);
-        if (!tag.pack() || tag.isEmpty() || !keepsFixedTerms()) {
+        if (!tag.pack() || tag.isEmpty() || !keepsFixedTerms() || isRuledOut()) {
             return RejectReason.InvalidField;
         }
         return state.footprint.fitsTag(tags.countOf(account.id())) ? null : RejectReason.VenueFull;
@@ -152,6 +160,38 @@ final class FixRequests {
                 && (request.expiresAt() == 0 || request.expiresAt() == (expiresAt == 0 ? NO_EXPIRY : expiresAt))
                 && (request.postOnly() != Flag.Yes || order.timeInForce() == TimeInForce.PostOnly)
                 && (request.reduceOnly() != Flag.Yes || order.isReduceOnly());
+    }
+
+    private boolean isRuledOut() {
+        if (state.version.active() < 5
+                || input.cargoTemplateId() != ReplaceStopDecoder.TEMPLATE_ID
+                || input.length()
+                        < Envelope.FIX_CARGO_OFFSET + Envelope.HEADER_BYTES + ReplaceStopDecoder.BLOCK_LENGTH) {
+            return false;
+        }
+        long terms = FixedTerms.bit(order.timeInForce())
+                | FixedTerms.bit(order.selfTradeRule())
+                | (order.isReduceOnly() ? FixedTerms.REDUCE_ONLY : 0);
+        if (order.isWaiting()) {
+            return rulesOut(
+                    terms | FixedTerms.bit(state.stops.kind(order)) | FixedTerms.bit(state.stops.source(order)));
+        }
+        return rulesOut(terms) || (rulesOut(FixedTerms.bit(TriggerKind.None)) && !isTriggerReached());
+    }
+
+    /** A stop that has been released is like any other order, but its engine goes on calling it a stop. That holds while it would not wait. */
+    private boolean isTriggerReached() {
+        int queue = StopQueues.queue(
+                order.instrument(),
+                order.side(),
+                rulesOut(FixedTerms.bit(TriggerKind.Stop)) ? TriggerKind.TakeProfit : TriggerKind.Stop,
+                rulesOut(FixedTerms.bit(TriggerSource.Mark)) ? TriggerSource.LastTrade : TriggerSource.Mark);
+        long extreme = state.stopQueues.extreme(state.instruments.listed(order.instrument()), queue);
+        return replace.triggerPrice() > 0 && StopQueues.reaches(queue, extreme, replace.triggerPrice());
+    }
+
+    private boolean rulesOut(long terms) {
+        return (replace.orderRef() & terms) != 0;
     }
 
     private boolean hasCargoFor(FixRequestKind kind) {

@@ -16,6 +16,7 @@ import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.FixedTerms;
 import meridian.protocol.PasswordMark;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderEncoder;
@@ -34,6 +35,8 @@ import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,28 @@ class FixRequestsTest {
         alice.isRefused(RejectReason.LoginEnded);
         hears();
         exchange.expectBids(SPOT, level(5, 98));
+    }
+
+    @Test
+    void anOrderThatDoesNotWaitCanBeReplacedOnlyByAStopWhoseTriggerHasBeenReached() {
+        bob.sells(1).at(100);
+        buy("traded", 1, 100);
+        buy("a", 5, 98);
+        exchange.heard(Channel.CLEARING, alice.session());
+
+        for (long trigger : new long[] {101, 100}) {
+            write(FixRequestKind.Replace, "b", "a");
+            carry(new ReplaceStopEncoder())
+                    .orderRef(FixedTerms.allBut(FixedTerms.bit(TriggerKind.Stop)) | FixedTerms.bit(TriggerSource.Mark))
+                    .price(99)
+                    .quantity(6)
+                    .triggerPrice(trigger);
+            send.request(alice.session());
+        }
+
+        hears(
+                "Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value(),
+                "Replaced b/a: 0 filled and 6 open of 6, refusal 0");
     }
 
     @Test

@@ -33,6 +33,7 @@ import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.reference.generate.Feature;
+import meridian.reference.generate.SequenceGenerator;
 import meridian.stream.block.Timelines;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +51,8 @@ class EveryRequestTest {
         Set<Integer> cargoes = new HashSet<>();
         Set<String> seen = new HashSet<>();
         for (int seed = 1; seed <= 8; seed++) {
-            GeneratedVenue venue = new GeneratedVenue(seed, RECORDS, true, Feature.values());
+            GeneratedVenue venue = new GeneratedVenue(
+                    seed > 4 ? SequenceGenerator.VERSION_FIVE + seed : seed, RECORDS, true, Feature.values());
             Database database = database("seed-" + seed);
             Core core = write(venue, database, 0, RECORDS);
 

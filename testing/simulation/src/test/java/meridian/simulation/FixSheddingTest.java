@@ -66,7 +66,7 @@ class FixSheddingTest {
         }
     }
 
-    private static Simulation open(Venue venue) {
+    static Simulation open(Venue venue) {
         Simulation simulation = new Simulation(venue);
         venue.finalVersion = KnownVersions.ALL.newest();
         venue.machines.forEach(Machine::start);
@@ -106,7 +106,7 @@ class FixSheddingTest {
                 .sum();
     }
 
-    private static NewOrderSingle order(int number) {
+    static NewOrderSingle order(int number) {
         NewOrderSingle order = new NewOrderSingle(
                 new ClOrdID(Integer.toString(number)),
                 new Side(Side.BUY),

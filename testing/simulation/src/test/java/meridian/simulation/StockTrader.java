@@ -73,20 +73,29 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
     private final Session session;
     private final Link link;
 
+    /** Whether the venue may end its connection. */
+    boolean isDone;
+
     StockTrader(Venue venue, int sessionId) throws ConfigError {
+        this(venue, sessionId, 0);
+    }
+
+    /** At any front end but the first, it resets the session's numbers. */
+    StockTrader(Venue venue, int sessionId, int frontEnd) throws ConfigError {
         SimulatedProcess process = venue.clients.process();
         SystemTime.setTimeSource(new EngineTime(process));
-        SessionID id = new SessionID("FIX.4.4", Integer.toString(sessionId), "MERIDIAN-ORDERS");
+        SessionID id = new SessionID("FIX.4.4", Integer.toString(sessionId), "MERIDIAN-ORDERS", "at" + frontEnd);
         SessionSettings settings = new SessionSettings();
         settings.setString(id, "ConnectionType", "initiator");
         settings.setString(id, "NonStopSession", "Y");
+        settings.setBool(id, "ResetOnLogon", frontEnd > 0);
         settings.setString(id, "HeartBtInt", "2");
         settings.setString(id, "UseDataDictionary", "Y");
         settings.setString(id, "DataDictionary", "FIX44.xml");
         session = new DefaultSessionFactory(this, new MemoryStoreFactory(), new CompositeLogFactory(new LogFactory[0]))
                 .create(id, settings);
         SimulatedNetwork network = process.newNetwork();
-        link = network.connect(venue.cluster.serviceAddresses(NodeRole.CLEARING).get(0), Wire.RAW, this);
+        link = network.connect(venue.cluster.serviceAddresses(NodeRole.CLEARING).get(frontEnd), Wire.RAW, this);
         process.run(network, nowNanos -> {
             Assertions.assertDoesNotThrow(() -> session.next());
             link.flush();
@@ -134,7 +143,7 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
 
     @Override
     public void onClose(Link closed, String reason) {
-        throw new AssertionError("the engine was disconnected: " + reason);
+        assertThat(isDone).as("the engine was disconnected: %s", reason).isTrue();
     }
 
     @Override

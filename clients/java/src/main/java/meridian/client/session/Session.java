@@ -224,7 +224,7 @@ public final class Session implements Duty {
         // What an outcome releases from the backlog leaves only in the next cycle.
         boolean onlyWaits = ready && !searching && unanswered.backlog() == 0;
         waitNanos = onlyWaits ? Math.min(WAITING_NANOS, -connection.overdueNanos(nowNanos)) : 0;
-        return connection == null && !closed && logIn(gateways.dialNext(nowNanos)) ? 1 : 0;
+        return connection == null && !closed && listener.mayLogIn() && logIn(gateways.dialNext(nowNanos)) ? 1 : 0;
     }
 
     private boolean isOwedAnAnswer() {
@@ -377,6 +377,8 @@ public final class Session implements Duty {
     private void onReplaced(long nowNanos) {
         if (rivalry.isRival(nowNanos)) {
             fail("another client has logged in to this session");
+        } else {
+            listener.onEvicted();
         }
     }
 
@@ -390,7 +392,12 @@ public final class Session implements Duty {
         if (ended.leftLoginUnanswered()) {
             rivalry.onLoginAbandoned(cycleNanos);
         }
-        logIn(gateways.successor(cycleNanos));
+        GatewayConnection successor = gateways.successor(cycleNanos);
+        if (successor != null && !listener.mayLogIn()) {
+            successor.logOut();
+            successor = null;
+        }
+        logIn(successor);
         listener.onDisconnected(ended.gateway(), reason);
     }
 

@@ -31,4 +31,12 @@ public interface SessionListener {
 
     /** The session has given up for good, because no gateway would answer otherwise. */
     void onFailed(String reason);
+
+    /** Another login has taken the session, and this one is about to take it back. */
+    default void onEvicted() {}
+
+    /** While this is false, the session makes no new login. */
+    default boolean mayLogIn() {
+        return true;
+    }
 }

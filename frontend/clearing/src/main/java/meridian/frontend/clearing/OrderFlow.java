@@ -52,6 +52,8 @@ final class OrderFlow implements SessionListener {
     private int underway;
     private boolean isLoggedIn;
     private long loggedInNanos;
+    private boolean isEvicted;
+    private long evictedNanos;
     private String failure;
 
     OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim, InboundNumbers inbound) {
@@ -96,6 +98,11 @@ final class OrderFlow implements SessionListener {
         setUnderway(Math.max(0, underway - answers));
     }
 
+    /** Whether the engine has been sent the answer to every request that was released. */
+    boolean hasReportedAll() {
+        return answered == released && underway == 0;
+    }
+
     boolean isFull() {
         return unsent.size() + unanswered.size() >= room.mostKept();
     }
@@ -113,6 +120,7 @@ final class OrderFlow implements SessionListener {
             open();
             loggedInNanos = nowNanos;
         }
+        isEvicted = isEvicted && !clearing.isUpToDateAsOf(evictedNanos);
         loggedInNanos = isLoggedIn ? nowNanos : loggedInNanos;
         if (nowNanos - loggedInNanos > LOGIN_PATIENCE_NANOS) {
             failure = "this front end cannot pass orders on just now; use another";
@@ -179,6 +187,18 @@ final class OrderFlow implements SessionListener {
     public void onDisconnected(InetSocketAddress desk, String reason) {
         isLoggedIn = false;
         connection.serveSoon();
+    }
+
+    /** The engine may have moved, and a login from here would cancel its new orders. Its Logon ends this connection, once it has been seen. */
+    @Override
+    public void onEvicted() {
+        isEvicted = true;
+        evictedNanos = clearing.clock().nanoTime();
+    }
+
+    @Override
+    public boolean mayLogIn() {
+        return !isEvicted;
     }
 
     @Override

@@ -33,6 +33,7 @@ abstract class SequencedSession implements FixSession {
     private boolean askedToLogOut;
     private String logoutReason;
     private long logoutAtNanos;
+    private boolean endsByRefusal;
 
     SequencedSession(
             FixConnection connection,
@@ -55,7 +56,7 @@ abstract class SequencedSession implements FixSession {
 
     @Override
     public int serve(long nowNanos) {
-        if (logoutReason != null && nowNanos - logoutAtNanos > LOGOUT_TIMEOUT_NANOS) {
+        if (logoutReason != null && isTimeToRefuse(nowNanos)) {
             connection.refuse(logoutReason);
         } else if (logoutReason == null && isLoggedOn()) {
             keepAlive(nowNanos);
@@ -145,6 +146,18 @@ abstract class SequencedSession implements FixSession {
         reports.enqueue(logout);
     }
 
+    /** The session is ending, so later requests are left for the next Logon. */
+    void takeNoMore() {}
+
+    boolean owesAnswers() {
+        return false;
+    }
+
+    private boolean isTimeToRefuse(long nowNanos) {
+        long waitedNanos = nowNanos - logoutAtNanos;
+        return owesAnswers() ? waitedNanos > LAST_WORD_NANOS : endsByRefusal || waitedNanos > LOGOUT_TIMEOUT_NANOS;
+    }
+
     private void keepAlive(long nowNanos) {
         if (hasFallenSilent(nowNanos)) {
             logOut("no heartbeat");
@@ -162,12 +175,18 @@ abstract class SequencedSession implements FixSession {
      */
     @Override
     public void logOut(String reason) {
-        if (!heardSinceLogon || hasRejected) {
-            connection.refuse(reason);
-        } else if (logoutReason == null) {
-            sendLast(SessionMessage.logout(reason));
+        long nowNanos = clearing.clock().nanoTime();
+        endsByRefusal |= !heardSinceLogon || hasRejected;
+        if (logoutReason == null) {
             logoutReason = reason;
-            logoutAtNanos = clearing.clock().nanoTime();
+            logoutAtNanos = nowNanos;
+            if (!endsByRefusal) {
+                sendLast(SessionMessage.logout(reason));
+            }
+            takeNoMore();
+        }
+        if (isTimeToRefuse(nowNanos)) {
+            connection.refuse(reason);
         }
     }
 }

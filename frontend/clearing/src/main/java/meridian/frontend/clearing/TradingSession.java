@@ -97,6 +97,15 @@ final class TradingSession extends SequencedSession {
     @Override
     void sendLast(SessionMessage logout) {
         send(logout);
+    }
+
+    @Override
+    boolean owesAnswers() {
+        return connection.isServed() && !orders.hasReportedAll();
+    }
+
+    @Override
+    void takeNoMore() {
         isEnding = true;
         orders.takeNoMore();
     }

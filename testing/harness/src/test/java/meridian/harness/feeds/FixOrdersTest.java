@@ -207,6 +207,28 @@ class FixOrdersTest {
     }
 
     @Test
+    void aReplaceWithOtherFixedTermsIsRejected() {
+        String stop = BUY + "|40=4|99=3300|44=3310";
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=D|11=limit" + BUY);
+            alice.send("35=D|11=stop" + stop);
+            alice.expect("11=limit|150=0", "11=stop|150=0");
+            for (String change : List.of(
+                    "41=limit" + BUY + "|40=4|99=3300",
+                    "41=limit" + BUY + "|2964=1",
+                    "41=stop" + stop + "|59=3",
+                    "41=stop" + stop + "|40=J",
+                    "41=stop" + stop + "|1107=2",
+                    "41=stop" + BUY)) {
+                alice.send("35=G|11=other|" + change);
+                assertThat(alice.next()).as(change).containsAllEntriesOf(TradersEngine.parse("35=9|58=InvalidField"));
+            }
+            alice.send("35=G|11=same|41=stop" + stop + "|99=3305|2964=2");
+            alice.expect("11=same|150=5|99=3305.00");
+        }
+    }
+
+    @Test
     void everyKindOfReportThatIsRejectedIsRepeated() throws Exception {
         try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
             int number = 1;
@@ -224,12 +246,25 @@ class FixOrdersTest {
         int unsupported = 1_000;
         try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
             IntStream.range(0, unsupported).forEach(index -> alice.send("35=c|34=" + (2 + index)));
-            IntStream.range(0, 5).forEach(index -> alice.expect("35=j"));
-            alice.send("35=q|11=m|530=7|34=" + (2 + unsupported));
-            assertThat(Stream.generate(alice::next)
-                            .limit(unsupported / 2)
-                            .anyMatch(message -> message.get(35).equals("r")))
-                    .isTrue();
+            for (int round = 0; round < 3; round++) {
+                alice.send("35=q|11=m|530=7|34=" + (2 + unsupported + round));
+                assertThat(Stream.generate(alice::next)
+                                .limit(unsupported / 4)
+                                .anyMatch(message -> message.get(35).equals("r")))
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aCancelBeforeALogoutIsCarriedOutEvenIfAReportHasBeenRejected() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            alice.send("35=D|34=2|11=a" + BUY);
+            alice.send("35=3|34=3|372=8|373=10|45=" + nextReport(alice).get(34));
+            alice.expect("11=a|97=Y");
+            alice.send("35=q|34=4|11=m|530=7");
+            alice.send("35=5|34=5");
+            alice.expect("11=a|150=4", "35=r|533=1", "34=0|58=as requested");
         }
     }
 

@@ -10,6 +10,7 @@ import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FixRequestKind;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.ReplaceStopEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.reference.check.Messages;
@@ -72,8 +73,7 @@ final class FixEngines {
                 List.of(FixRequestKind.Cancel, FixRequestKind.Replace, FixRequestKind.Replace, FixRequestKind.Status));
         FixRequestEncoder request = switch (kind) {
             case Cancel -> tape.carry(tape.start(new CancelOrderEncoder()));
-            case Replace ->
-                tape.carry(dice.oneIn(40) ? tape.start(new ShedEncoder()) : extendedOrders.replacing(old.terms()));
+            case Replace -> tape.carry(dice.oneIn(40) ? tape.start(new ShedEncoder()) : replacing(old));
             default -> tape.start(new FixRequestEncoder());
         };
         request.putOrigClOrdId(old.tag(), 0)
@@ -87,6 +87,18 @@ final class FixEngines {
         if (send(trader, request, kind, tag) && kind == FixRequestKind.Replace) {
             sent.add(new Sent(tag, old.side(), old.terms()));
         }
+    }
+
+    private ReplaceStopEncoder replacing(Sent old) {
+        ReplaceStopEncoder cargo = extendedOrders.replacing(old.terms());
+        if (world.newestVersion() < 5) {
+            return cargo;
+        }
+        long ruledOut = dice.oneIn(4) ? 1 : 0;
+        while (dice.oneIn(2)) {
+            ruledOut |= 1L << (Byte.SIZE * dice.between(0, 4) + dice.between(0, dice.oneOf(1, 4)));
+        }
+        return cargo.orderRef(ruledOut);
     }
 
     private boolean send(Trader trader, FixRequestEncoder request, FixRequestKind kind, byte[] tag) {

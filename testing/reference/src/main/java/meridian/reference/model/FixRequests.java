@@ -2,6 +2,7 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
+import java.util.List;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
@@ -13,6 +14,8 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Section 17: what a {@code FixRequest} is checked for before its cargo becomes the request. */
@@ -104,7 +107,7 @@ final class FixRequests {
                     RejectReason.InvalidField);
         }
         if (kind == FixRequestKind.Replace) {
-            checkReplace(request, order);
+            checkReplace(request, order, cargoLength);
         }
         int template = bytes.getShort(CARGO + MessageHeaderDecoder.templateIdEncodingOffset());
         require(
@@ -112,7 +115,7 @@ final class FixRequests {
                 RejectReason.Malformed);
     }
 
-    private void checkReplace(FixRequestDecoder request, Order order) {
+    private void checkReplace(FixRequestDecoder request, Order order, int cargoLength) {
         String tag = Tags.text(request::clOrdId);
         require(
                 !tag.isEmpty()
@@ -123,7 +126,39 @@ final class FixRequests {
                         && (request.postOnly() != Flag.Yes || order.timeInForce == TimeInForce.PostOnly)
                         && (request.reduceOnly() != Flag.Yes || order.reduceOnly),
                 RejectReason.InvalidField);
+        if (venue.version >= 5
+                && cargoLength >= MessageHeaderDecoder.ENCODED_LENGTH + ReplaceStopDecoder.BLOCK_LENGTH
+                && bytes.getShort(CARGO + MessageHeaderDecoder.templateIdEncodingOffset())
+                        == ReplaceStopDecoder.TEMPLATE_ID) {
+            checkWhatIsRuledOut(order);
+        }
         venue.tags.checkRoom(order.account);
+    }
+
+    private void checkWhatIsRuledOut(Order order) {
+        require(
+                !rulesOut(2, order.timeInForce.value())
+                        && !rulesOut(3, order.selfTradeRule.value())
+                        && !(order.reduceOnly && rulesOut(4, 1)),
+                RejectReason.InvalidField);
+        for (TriggerKind kind : List.of(TriggerKind.Stop, TriggerKind.TakeProfit)) {
+            for (TriggerSource source : List.of(TriggerSource.Mark, TriggerSource.LastTrade)) {
+                WaitingOrders.TriggerQueue queue = order.instrument.waiting.queueFor(order.side, kind, source);
+                boolean isStated = rulesOut(0, 0)
+                        && rulesOut(0, 1) == (kind == TriggerKind.TakeProfit)
+                        && rulesOut(1, 0) == (source == TriggerSource.LastTrade);
+                if (order.waits() && order.queue == queue) {
+                    require(!rulesOut(0, kind.value()) && !rulesOut(1, source.value()), RejectReason.InvalidField);
+                } else if (!order.waits() && isStated) {
+                    long trigger = bytes.getLong(CARGO_BLOCK + ReplaceStopDecoder.triggerPriceEncodingOffset());
+                    require(trigger > 0 && queue.reaches(queue.extreme(), trigger), RejectReason.InvalidField);
+                }
+            }
+        }
+    }
+
+    private boolean rulesOut(int term, int value) {
+        return ((bytes.getByte(CARGO_BLOCK + ReplaceStopDecoder.orderRefEncodingOffset() + term) >> value) & 1) == 1;
     }
 
     private static boolean namesAnOrder(FixRequestKind kind) {
