@@ -32,6 +32,7 @@ import meridian.sequencer.rejoin.Report.Flag;
 import meridian.sequencer.rejoin.StreamEnds;
 import meridian.sequencer.standby.Standby;
 import meridian.sequencer.standby.Supersession;
+import meridian.stream.block.HistoryEnd;
 
 /** The duty that takes input, replicates it, and keeps an eye on the other members. */
 public final class Consensus implements Duty {
@@ -57,6 +58,7 @@ public final class Consensus implements Duty {
     private final Audit audit;
     private final LeaderWatch watch;
     private final LinkWatch links;
+    private final PartialCut cut;
     private final Leadership leadership;
     private final Continuity continuity;
     private final Timekeeper time;
@@ -99,18 +101,19 @@ public final class Consensus implements Duty {
         audit = new Audit(node.config().id(), fingerprints);
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
+        cut = new PartialCut(node.config().id(), surveyedNanos);
         time = new Timekeeper(node);
         continuity = new Continuity(
                 node.cluster().id(),
                 node.site().firstWitnesses().stream().map(NodeConfig::id).toList(),
                 node.config().directory(),
                 node.background());
-        leadership = new Leadership(node, peers, raft, guard, survey, links, continuity, time.venueClock());
+        leadership = new Leadership(node, peers, raft, guard, survey, links, cut, continuity, time.venueClock());
         relays = new RelayCheck(node, network, applier);
         standby = new Standby(node, raft, guard, applier);
         supersession = new Supersession(node, raft, applier);
-        readiness =
-                new Readiness(node, raft, guard, survey, watch, leadership, backlog, applier, peers.forks(), relays);
+        readiness = new Readiness(
+                node, raft, guard, survey, watch, leadership, backlog, applier, peers.forks(), relays, continuity);
         overrides = new Overrides(
                 node,
                 peers,
@@ -129,7 +132,10 @@ public final class Consensus implements Duty {
                 time.venueClock(),
                 node::finalVersion,
                 node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
-        network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
+        network.listen(
+                node.config().serviceAddress(),
+                Wire.PEER,
+                new InputRights(node, intake, () -> raft.membership().voters().size()));
         peers.handle(ReportWantedDecoder.TEMPLATE_ID, this::onSurvey);
     }
 
@@ -188,8 +194,11 @@ public final class Consensus implements Duty {
             time.review(
                     survey.since(openedNanos),
                     ratis.membership().voters(),
-                    raft.stampAtOpening().orLater(applier.stamp()));
-            relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
+                    raft.stampAtOpening().orLater(applier.stamp()),
+                    ratis.leads());
+            HistoryEnd newest = peers.forks().newest();
+            guard.onHistories(newest, peers.forks().outdated());
+            relays.review(ratis, isStartingAgain(nowNanos), newest.timelines(), nowNanos);
             observeTimeline(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             if (ratis.leads() && ratis.term() == own.term() && !continuity.hasDecided(own.term())) {
@@ -205,6 +214,7 @@ public final class Consensus implements Duty {
             watch.logIfOverdue(own, survey::reportsSince, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
             links.review(own.is(Flag.LEADS), own.membership(), nowNanos);
+            cut.review(own.membership().voters(), leadership.inTouch(), nowNanos);
             if (own.is(Flag.LEADS)) {
                 reviewLeadership(ratis, nowNanos);
             }
@@ -285,6 +295,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());
         set(flags, Flag.BETTER_REACHED, betterReached);
         set(flags, Flag.WELL_LINKED, links.isWellLinked(ratis.membership(), clock.nanoTime()));
+        set(flags, Flag.HEARS_ALL, cut.hearsAll());
         set(flags, Flag.LED_SLOWLY, links.ledSlowly(clock.nanoTime()));
         set(flags, Flag.DISK_STUCK, raft.isDiskStuck());
         set(flags, Flag.TIME_AGREED, time.venueClock().basis() == VenueClock.Basis.AGREEMENT);
@@ -292,6 +303,10 @@ public final class Consensus implements Duty {
         Optional<RelayCheck.Finding> finding = relays.findingFor(last);
         set(flags, Flag.RELAYS_UNCHECKED, finding.isEmpty());
         set(flags, Flag.RELAY_AHEAD, finding.flatMap(RelayCheck.Finding::relay).isPresent());
+        set(
+                flags,
+                Flag.RELAY_SILENT,
+                finding.filter(found -> !found.silent().isEmpty()).isPresent());
         return new Report(
                 node.config().id(),
                 Math.max(Math.max(ratis.term(), last.term()), guard.floorTerm()),

@@ -1,5 +1,6 @@
 package meridian.sequencer.peer;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -42,10 +43,14 @@ public final class Forks {
      */
     public Optional<Timelines> successor() {
         Timelines own = roll.history().timelines();
+        // A promotion that has not begun may have lost to another operator's.
+        boolean mayHaveLost =
+                own.currentId() < 0 && own.beginsAfter(roll.history().sequence() - 1);
         return Stream.concat(otherSite.stream(), peers.stream().filter(Peer::hasAnotherHistory))
                 .map(Peer::history)
-                .filter(theirs ->
-                        !own.isEmpty() && theirs.timelines().promotions() > own.promotions() && isDecided(theirs))
+                .filter(theirs -> theirs.timelines().promotions()
+                        > own.promotions() - (mayHaveLost && theirs.forksFrom(roll.history()) ? 1 : 0))
+                .filter(theirs -> !own.isEmpty() && isDecided(theirs))
                 .map(HistoryEnd::timelines)
                 .findFirst();
     }
@@ -68,6 +73,20 @@ public final class Forks {
     /** Whether this member's history could lead to more than one of its peers'. */
     public boolean offerItSeveral() {
         return ids(Peer::hasAnotherHistory).isEmpty() && !atOddsWithEachOther().isEmpty();
+    }
+
+    /** Of this member's history and those that have not parted from it, the one with the most timelines. */
+    public HistoryEnd newest() {
+        HistoryEnd own = roll.history();
+        return Stream.concat(Stream.of(own), peers.stream().map(Peer::history).filter(theirs -> theirs.includes(own)))
+                .max(Comparator.comparingInt(
+                        history -> history.timelines().all().size()))
+                .orElseThrow();
+    }
+
+    /** The peers whose disks end in records that this member's history has given up. For the consensus thread only. */
+    public List<Integer> outdated() {
+        return ids(Peer::isOnAnOutdatedDisk);
     }
 
     /** Why nobody should say where history ends until the disks have been looked at. */

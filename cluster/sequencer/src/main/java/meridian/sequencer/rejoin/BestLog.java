@@ -38,11 +38,17 @@ public record BestLog(List<Report> heard, List<Report> recent) {
      * @param giveUpTo the last of the relays' records that the operator has agreed to lose, or 0
      */
     public Optional<String> objection(long giveUpTo, IntFunction<String> nodeNames) {
-        if (recent.stream().anyMatch(report -> report.is(Flag.LEADS))) {
+        if (isBesideALeader()) {
             return Optional.empty();
         }
         Report holder = holder();
         String name = nodeNames.apply(holder.id());
+        if (!holder.last().equals(Position.NONE)
+                && heard.stream().noneMatch(report -> report.last().equals(holder.last()) && report.isVoter())) {
+            return Optional.of(
+                    name
+                            + " has the best log, but is no voter, so no leader could bring that log. If `meridian put-back` is refused too, start it with an empty directory, and put back what the relays hold");
+        }
         OptionalLong end = lastSequence();
         Optional<StreamEnds> beyond = recent.stream()
                 .filter(report -> report.is(Flag.RELAY_AHEAD))
@@ -66,6 +72,10 @@ public record BestLog(List<Report> heard, List<Report> recent) {
                 + (end.isPresent() ? ", and ends at record " + end.getAsLong() : "")
                 + ". Restore them with `meridian put-back " + name + "`. To lose them for good, add --give-up-to "
                 + relay.relaySequence());
+    }
+
+    public boolean isBesideALeader() {
+        return recent.stream().anyMatch(report -> report.is(Flag.LEADS));
     }
 
     private boolean isAnyBehindARelay() {
