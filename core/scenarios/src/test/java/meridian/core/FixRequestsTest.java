@@ -145,7 +145,6 @@ class FixRequestsTest {
         bob.sells(1).at(100);
         buy("traded", 1, 100);
         buy("a", 5, 98);
-        exchange.heard(Channel.CLEARING, alice.session());
 
         for (long trigger : new long[] {101, 100}) {
             write(FixRequestKind.Replace, "b", "a");
@@ -155,11 +154,11 @@ class FixRequestsTest {
                     .quantity(6)
                     .triggerPrice(trigger);
             send.request(alice.session());
+            hears(
+                    trigger > 100
+                            ? "Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value()
+                            : "Replaced b/a: 0 filled and 6 open of 6, refusal 0");
         }
-
-        hears(
-                "Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value(),
-                "Replaced b/a: 0 filled and 6 open of 6, refusal 0");
     }
 
     @Test

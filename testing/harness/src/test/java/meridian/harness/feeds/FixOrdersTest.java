@@ -221,7 +221,7 @@ class FixOrdersTest {
                     "41=stop" + stop + "|1107=2",
                     "41=stop" + BUY)) {
                 alice.send("35=G|11=other|" + change);
-                assertThat(alice.next()).as(change).containsAllEntriesOf(TradersEngine.parse("35=9|58=InvalidField"));
+                assertThat(alice.next()).as(change).containsAllEntriesOf(TradersEngine.parse("35=9|102=99"));
             }
             alice.send("35=G|11=same|41=stop" + stop + "|99=3305|2964=2");
             alice.expect("11=same|150=5|99=3305.00");
