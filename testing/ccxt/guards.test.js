@@ -18,7 +18,10 @@ async function aRevokedKeyLosesItsSocketForOrders() {
     ask('ping').catch(() => {}); // Silence would close it too.
     assert.equal(socket.readyState, WebSocket.CLOSED);
   });
-  await eventually(async () => assert.equal((await tradeSocket(trader)).auth.retCode, 10003));
+  // The venue is slow to refuse a key again, which must not pass for a venue that does not answer.
+  await eventually(async () => {
+    for (let count = 0; count < 3; count++) assert.equal((await tradeSocket(trader)).auth.retCode, 10003);
+  });
 }
 
 /** Its read is admitted, and then waits for the history, which wakes and goes straight past the revocation. */

@@ -110,6 +110,18 @@ async function anEndedStopIsTheSameByEitherName() {
   await eventually(async () => assert.deepEqual(await rows(trader, 'OrderRealtime', { orderLinkId: 'stop' }), byId));
 }
 
+/** ccxt does not escape its queries. */
+async function aLinkIdFindsItsOwnOrderOrIsRefused() {
+  const trader = await newTrader(207);
+  const find = async (orderLinkId) => (await rows(trader, 'OrderRealtime', { orderLinkId })).map((order) => order.orderLinkId);
+  for (const clientOrderId of ['grid', 'grid;1', 'grid+', 'grid=1']) {
+    await place(trader, SPOT, 'buy', 0.01, 59_000, { clientOrderId });
+    assert.deepEqual(await find(clientOrderId), [clientOrderId]);
+    assert.deepEqual(await find(encodeURIComponent(clientOrderId)), [clientOrderId]);
+  }
+  for (const name of ['grid&1', 'grid&']) await assert.rejects(find(name), /10001.*%26/);
+}
+
 async function aReversedPositionHasOneSide() {
   const trader = await newTrader(206);
   await patiently(() => trader.watchPositions()); // The first call only fetches them.
@@ -140,6 +152,7 @@ await play(
   aSymbolThatIsListedAgainKeepsItsPast,
   anOrderHasOneValue,
   anEndedStopIsTheSameByEitherName,
+  aLinkIdFindsItsOwnOrderOrIsRefused,
   aReversedPositionHasOneSide,
   fundingRatesGoOnFromTheTimeAskedFor,
 );

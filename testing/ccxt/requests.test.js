@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
 import { admittedSocket, newSpot, newTrader, place, play } from './scenes.js';
-import { eventually, meridian, patiently, startWebServer, url } from './venue.js';
+import { eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
 const ids = (list) => list.map(({ id }) => id);
@@ -88,6 +88,16 @@ async function cancelAllSaysWhatAHaltedBookKeeps() {
   assert.deepEqual([await open(trader), await open(bystander)], [[kept], []]);
 }
 
+/** Over its rate, a session gets the same rejection for a halted book as for one without orders. */
+async function cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty() {
+  await newTrader(108);
+  const trader = await ready(JSON.parse(await meridian('api-key create 108 --trade --orders-per-second 1 --burst 1 --json')), url);
+  const symbol = await newSpot('RATE', 108, trader);
+  await place(trader, symbol, 'buy', 1, 10);
+  await meridian('halt RATE-USD');
+  await assert.rejects(trader.cancelAllOrders(symbol));
+}
+
 /** These orders have neither a tag nor a signature, so only the servers' bookkeeping keeps each from being made twice. */
 async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
   const trader = await newTrader(107);
@@ -116,4 +126,11 @@ async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
   }
 }
 
-await play(noFieldOfAnOrderIsIgnored, noParameterOfAReadIsIgnored, nothingTradesAfterCancelAll, cancelAllSaysWhatAHaltedBookKeeps, serversThatTakeTurnsGiveEachOrderItsOwnOutcome);
+await play(
+  noFieldOfAnOrderIsIgnored,
+  noParameterOfAReadIsIgnored,
+  nothingTradesAfterCancelAll,
+  cancelAllSaysWhatAHaltedBookKeeps,
+  cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty,
+  serversThatTakeTurnsGiveEachOrderItsOwnOutcome,
+);

@@ -67,16 +67,28 @@ final class KeyQueries {
         return enqueue(key, new Read<>(question, true, new CompletableFuture<>()));
     }
 
-    /** For any thread. Orders must go on while queries are not answered, so it fails only if the venue refuses the key in time. */
+    /** For any thread. Orders must go on while queries are not answered, so it fails only if the venue refuses the key. */
     CompletableFuture<Void> refuseIfRevoked(Key key) {
-        var check = new Read<>(venue -> venue.account(0), false, new CompletableFuture<>());
-        return Refusal.after(KeySession.DEADLINE_NANOS, enqueue(key, check), Refusal::notCarriedOut)
+        return enqueue(key, new Read<>(venue -> venue.account(0), false, new CompletableFuture<>()))
                 .handle((account, failure) -> {
                     if (failure != null && Refusal.of(failure).retCode == Refusal.UNKNOWN_KEY) {
                         throw Refusal.revokedKey();
                     }
                     return null;
                 });
+    }
+
+    /** The same for a client that waits. A refusal can take seconds, so the wait is cut short only if the venue answers nobody. */
+    CompletableFuture<Void> admit(Key key) {
+        long startNanos = System.nanoTime();
+        CompletableFuture<Void> admitted = refuseIfRevoked(key);
+        CompletableFuture.delayedExecutor(KeySession.DEADLINE_NANOS, TimeUnit.NANOSECONDS)
+                .execute(() -> {
+                    if (!markets.hasHeardSince(startNanos)) {
+                        admitted.complete(null);
+                    }
+                });
+        return admitted;
     }
 
     private synchronized <T> CompletableFuture<T> enqueue(Key key, Read<T> read) {

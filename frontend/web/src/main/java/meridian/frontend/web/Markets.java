@@ -184,6 +184,10 @@ final class Markets implements Runnable {
         return System.nanoTime() + venueMinusLocalNanos;
     }
 
+    boolean hasHeardSince(long nanos) {
+        return refreshedNanos - nanos > 0;
+    }
+
     boolean isCurrent() {
         return System.nanoTime() - refreshedNanos < STALE_NANOS;
     }

@@ -35,6 +35,9 @@ final class OrderRequests {
     /** No client's own ID can begin with it. */
     static final String UNNAMED = "~";
 
+    /** ccxt passes its own name for it on. */
+    static final List<String> LINK_ID_FIELDS = List.of("orderLinkId", "clientOrderId");
+
     private static final int TAG_CHARS = 36;
     private static final Pattern LINK_ID = Pattern.compile("[!-}][!-~]{0,35}");
 
@@ -198,7 +201,7 @@ final class OrderRequests {
 
     /** Empty if the request names no order. As at Bybit, an {@code orderId} goes before an {@code orderLinkId}. */
     static Optional<OrderName> name(Query request, Ids ids) {
-        List<OrderName> tags = Stream.of("orderLinkId", "clientOrderId")
+        List<OrderName> tags = LINK_ID_FIELDS.stream()
                 .filter(request::has)
                 .map(field -> OrderName.tag(linkId(request, field)))
                 .toList();

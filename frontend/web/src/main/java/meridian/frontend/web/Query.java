@@ -1,5 +1,8 @@
 package meridian.frontend.web;
 
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +36,33 @@ final class Query {
             } else if (parameter.getValue() != null) {
                 throw Refusal.badParameter(parameter.getKey() + " must be a string, a number or a flag");
             }
+        }
+    }
+
+    /**
+     * ccxt escapes nothing, and an {@code orderLinkId} that was cut short would name another order. So a plus sign and a semicolon stand for
+     * themselves, and an ampersand that may be part of an ID is refused.
+     */
+    static Query ofUrl(String query) {
+        List<Map.Entry<String, String>> parameters = new ArrayList<>();
+        String previous = "";
+        for (String piece : query.split("&", -1)) {
+            String[] parts = piece.split("=", 2);
+            if (parts.length == 2) {
+                parameters.add(Map.entry(unescape(parts[0]), unescape(parts[1])));
+            } else if (!piece.isEmpty() || OrderRequests.LINK_ID_FIELDS.contains(previous)) {
+                throw Refusal.badParameter("each parameter is a name, = and a value, in which & is written as %26");
+            }
+            previous = parts[0];
+        }
+        return new Query(parameters);
+    }
+
+    private static String unescape(String text) {
+        try {
+            return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw Refusal.badParameter("the query has a wrong percent escape");
         }
     }
 

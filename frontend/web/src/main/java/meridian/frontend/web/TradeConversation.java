@@ -96,7 +96,7 @@ final class TradeConversation extends Conversation {
             case "ping" -> {}
             case "auth" -> {
                 key = api.keyring().verify(request);
-                return api.queries().refuseIfRevoked(key).thenApply(valid -> new JsonObject());
+                return api.queries().admit(key).thenApply(valid -> new JsonObject());
             }
             case "order.create", "order.amend", "order.cancel" -> {
                 if (key == null) {

@@ -139,7 +139,7 @@ final class WebServer extends VerticleBase {
                     .onSuccess(socket -> onSocket(socket, request.connection(), conversation.apply(socket)));
             return;
         }
-        Query query = queryOf(request);
+        Query query = Query.ofUrl(Objects.toString(request.query(), ""));
         CompletableFuture<JsonObject> answer = api.get(request, query).orElseGet(() -> {
             Endpoints.Endpoint endpoint = endpoints.at(request.path());
             return endpoint.blocks()
@@ -179,14 +179,6 @@ final class WebServer extends VerticleBase {
     private void succeed(HttpServerRequest request, Caller caller, JsonObject result) {
         answer(request, 0, "OK", result);
         caller.onAnswered(request.response().bytesWritten());
-    }
-
-    private static Query queryOf(HttpServerRequest request) {
-        try {
-            return new Query(request.params());
-        } catch (IllegalArgumentException e) {
-            throw Refusal.badParameter("the query has a wrong percent escape");
-        }
     }
 
     private void onSocket(ServerWebSocket socket, HttpConnection connection, Conversation subscriber) {
