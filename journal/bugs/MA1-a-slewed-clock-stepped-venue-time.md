@@ -14,7 +14,7 @@ A slew speeds up the monotonic clock too. A follower's venue time ran on that cl
 
 ## Fix
 
-A member that does not lead goes back to the latest of its peers' venue times when it is over 250 ms ahead of them. It needs fresh answers from a majority, and never goes back beyond a stamp.
+A member that does not lead goes back to the leader's venue time when it is over 250 ms ahead, though never beyond a stamp. With no leader it goes by the latest of a majority's. A first version missed [BS4](BS4-two-slewed-clocks-stepped-venue-time.md).
 A leader's own slew still makes venue time run fast while it lasts, with no step.
 
 ## Test

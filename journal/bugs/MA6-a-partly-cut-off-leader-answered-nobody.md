@@ -14,9 +14,9 @@ No reason for a handover covered a leader that had lost a voter.
 
 ## Fix
 
-A leader that has missed a voter for half a second hands over to a member that has heard every voter for 3 s (`PartialCut`), and its event says why. The successor misses nobody, so the lead does not pass back.
+A leader that has missed a voter for half a second hands over to a member that has heard more voters for 3 s (`PartialCut`), and its event says why. The lead moves only to one that reaches more, so it does not pass back.
 Complaints from relays would have needed a new message, and would not cover a front end that reaches only the lost voter.
-With five members of which one is dead, nobody hears every voter, and such a cut is still not noticed.
+A first version missed [BS3](BS3-a-partial-cut-with-one-of-five-down.md).
 
 ## Test
 

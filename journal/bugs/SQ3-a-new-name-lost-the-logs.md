@@ -22,6 +22,8 @@ The same test saw a node that had lost only its file `format` blame release 0.1.
 
 `RaftFilesTest.aLogIsNotTakenForLostBecauseTheClusterHasBeenRenamed`. On real processes the venue had a leader again under the old name.
 
+We also changed other keys on a stopped venue, and started its sequencers and relays. Four settings of the log, all ports, and two swapped IDs worked. Another `cluster_id` was refused with 78, and a sequencer with a new ID said that it was no member. Each time the original file worked again. That is not in the build.
+
 ## Cost
 
 A cluster cannot be renamed.

@@ -19,7 +19,7 @@ A power cut still takes the memory. If the sequencers' disks are lost as well, n
 
 ## Test
 
-`RelayRestartTest.blocksThatAKilledRelayHadOnlyInMemoryAreWrittenByTheNext`.
+`RelayRestartTest.blocksThatAKilledRelayHadOnlyInMemoryAreWrittenByTheNext`. On real processes a trader had heard of record 2,087 when the relays were killed. Their files ended at 2,044 and 2,045, and `put-back` restored all 2,087.
 
 ## Cost
 

@@ -174,6 +174,7 @@
     <field name="logSequence" id="11" type="int64" description="The last record that its log would give, if it has compared that with the relays"/>
     <field name="relayId" id="12" type="int32" description="The relay that is furthest beyond its log"/>
     <field name="relaySequence" id="13" type="int64" description="That relay's last record, or 0"/>
+    <field name="votersHeard" id="14" type="int32" description="How many voters it has been in touch with for some seconds, itself included"/>
   </sbe:message>
   <sbe:message name="CheckpointWanted" id="51">
     <field name="call" id="1" type="int64"/>

@@ -84,7 +84,7 @@ public final class Sequencer {
         new Controls(node, raft, consensus, applier).register();
 
         if (ownsProcess) {
-            DiskReporter.start(node, consensus.readiness()::voters);
+            DiskReporter.start(node, consensus.diskVoters()::countIfAmongThem);
         }
         raft.start();
         node.run("stream", streamNetwork, applier);

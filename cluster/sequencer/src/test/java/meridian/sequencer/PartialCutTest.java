@@ -8,9 +8,10 @@ import java.util.List;
 import java.util.Map;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class PartialCutTest {
@@ -18,10 +19,14 @@ class PartialCutTest {
     private static final String OTHER_END = "sequencer-3";
     private static final int NOBODYS_PORT = 1;
 
-    @Test
-    void aLeaderThatIsCutOffFromOneVoterHandsOverToTheOneBetweenThem(@TempDir Path directory) throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+    /** Of five, one is down as well. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aLeaderThatIsCutOffFromOneVoterHandsOverToOneBetweenThem(int members, @TempDir Path directory)
+            throws Exception {
+        try (Cluster cluster = Cluster.of(directory, members)) {
             cluster.stayOnOneBoot(directory.resolve("memory"));
+            cluster.names().stream().skip(4).forEach(cluster::crash);
             restartApartFrom(OTHER_END, ONE_END, cluster);
 
             cluster.await("it to hand over", () -> {
@@ -30,10 +35,7 @@ class PartialCutTest {
                         giveBackTheLead(leader, cluster);
                     }
                 }
-                return cluster.status(ONE_END)
-                        .get("events")
-                        .toString()
-                        .contains("to sequencer-2: it is cut off from a voter");
+                return cluster.status(ONE_END).get("events").toString().contains(": it is cut off from a voter");
             });
 
             cluster.trade(100);

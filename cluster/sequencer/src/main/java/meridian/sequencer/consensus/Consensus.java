@@ -59,6 +59,7 @@ public final class Consensus implements Duty {
     private final LeaderWatch watch;
     private final LinkWatch links;
     private final PartialCut cut;
+    private final DiskVoters diskVoters;
     private final Leadership leadership;
     private final Continuity continuity;
     private final Timekeeper time;
@@ -101,7 +102,8 @@ public final class Consensus implements Duty {
         audit = new Audit(node.config().id(), fingerprints);
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
-        cut = new PartialCut(node.config().id(), surveyedNanos);
+        cut = new PartialCut(node.config().id());
+        diskVoters = new DiskVoters(node.config().id());
         time = new Timekeeper(node);
         continuity = new Continuity(
                 node.cluster().id(),
@@ -132,10 +134,7 @@ public final class Consensus implements Duty {
                 time.venueClock(),
                 node::finalVersion,
                 node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
-        network.listen(
-                node.config().serviceAddress(),
-                Wire.PEER,
-                new InputRights(node, intake, () -> raft.membership().voters().size()));
+        network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake, diskVoters::count));
         peers.handle(ReportWantedDecoder.TEMPLATE_ID, this::onSurvey);
     }
 
@@ -215,6 +214,7 @@ public final class Consensus implements Duty {
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
             links.review(own.is(Flag.LEADS), own.membership(), nowNanos);
             cut.review(own.membership().voters(), leadership.inTouch(), nowNanos);
+            diskVoters.review(readiness.voters(), nowNanos);
             if (own.is(Flag.LEADS)) {
                 reviewLeadership(ratis, nowNanos);
             }
@@ -295,7 +295,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());
         set(flags, Flag.BETTER_REACHED, betterReached);
         set(flags, Flag.WELL_LINKED, links.isWellLinked(ratis.membership(), clock.nanoTime()));
-        set(flags, Flag.HEARS_ALL, cut.hearsAll());
+
         set(flags, Flag.LED_SLOWLY, links.ledSlowly(clock.nanoTime()));
         set(flags, Flag.DISK_STUCK, raft.isDiskStuck());
         set(flags, Flag.TIME_AGREED, time.venueClock().basis() == VenueClock.Basis.AGREEMENT);
@@ -318,7 +318,8 @@ public final class Consensus implements Duty {
                 reach,
                 fingerprints.at(fingerprintIndex),
                 lives,
-                finding.map(RelayCheck.Finding::ends).orElse(StreamEnds.UNKNOWN));
+                finding.map(RelayCheck.Finding::ends).orElse(StreamEnds.UNKNOWN),
+                cut.votersHeard());
     }
 
     private static void set(Set<Flag> flags, Flag flag, boolean on) {
@@ -339,6 +340,10 @@ public final class Consensus implements Duty {
 
     public Readiness readiness() {
         return readiness;
+    }
+
+    public DiskVoters diskVoters() {
+        return diskVoters;
     }
 
     public Overrides overrides() {

@@ -164,7 +164,7 @@ public final class Leadership implements ReplicatedLog {
                 .toList();
         // One that fewer submitters reach would have to hand the lead back.
         List<Report> hearingAll = successors.stream()
-                .filter(peer -> cut.missesOne() && peer.is(Flag.HEARS_ALL) && peer.reach() >= reach)
+                .filter(peer -> cut.isBridgedBy(peer) && peer.reach() >= reach)
                 .toList();
         Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE
                 ? Optional.of("its disk is slow")

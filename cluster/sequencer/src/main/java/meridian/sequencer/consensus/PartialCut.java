@@ -1,11 +1,13 @@
 package meridian.sequencer.consensus;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import meridian.sequencer.rejoin.Report;
 
 /**
  * Notices a leader that has lost a voter which another member still reaches. That leader goes on committing, but a relay or a front end
- * that needs the lost voter gets nothing. The consensus thread reviews; any thread may ask.
+ * that needs the lost voter gets nothing. For the consensus thread.
  */
 final class PartialCut {
     /** Longer than a leader takes to dial a voter that has just come back. */
@@ -18,36 +20,49 @@ final class PartialCut {
     private static final int MISSED_SURVEYS = 8;
 
     private final int self;
-    private long changedNanos;
+    private final Map<Integer, Spell> spells = new HashMap<>();
     private long surveys;
-    private boolean complete;
-    private volatile boolean hearsAll;
-    private volatile boolean missesOne;
+    private int voters;
+    private int missed;
+    private volatile int heard;
 
-    PartialCut(int self, long nowNanos) {
+    /** For how long a voter has been in touch, or out of it. */
+    private record Spell(boolean inTouch, long sinceNanos, long sinceSurvey) {}
+
+    PartialCut(int self) {
         this.self = self;
-        changedNanos = nowNanos;
     }
 
     /** Once for each survey. */
-    void review(List<Integer> voters, List<Report> inTouch, long nowNanos) {
-        boolean all =
-                voters.stream().allMatch(id -> id == self || inTouch.stream().anyMatch(peer -> peer.id() == id));
-        if (all != complete) {
-            complete = all;
-            changedNanos = nowNanos;
-            surveys = 0;
-        }
+    void review(List<Integer> voterIds, List<Report> inTouch, long nowNanos) {
         surveys++;
-        hearsAll = all && nowNanos - changedNanos >= STEADY_NANOS;
-        missesOne = !all && nowNanos - changedNanos >= MISSED_NANOS && surveys >= MISSED_SURVEYS;
+        spells.keySet().retainAll(voterIds);
+        voters = voterIds.size();
+        missed = 0;
+        int steady = 0;
+        for (int id : voterIds) {
+            boolean answers = id == self || inTouch.stream().anyMatch(peer -> peer.id() == id);
+            Spell spell = spells.compute(
+                    id,
+                    (same, last) ->
+                            last != null && last.inTouch() == answers ? last : new Spell(answers, nowNanos, surveys));
+            long nanos = nowNanos - spell.sinceNanos();
+            if (answers && nanos >= STEADY_NANOS) {
+                steady++;
+            } else if (!answers && nanos >= MISSED_NANOS && surveys - spell.sinceSurvey() >= MISSED_SURVEYS) {
+                missed++;
+            }
+        }
+        heard = steady;
     }
 
-    boolean hearsAll() {
-        return hearsAll;
+    /** For any thread. */
+    int votersHeard() {
+        return heard;
     }
 
-    boolean missesOne() {
-        return missesOne;
+    /** The lead moves only to a member that reaches more voters, so it cannot pass back and forth. */
+    boolean isBridgedBy(Report peer) {
+        return missed > 0 && peer.votersHeard() > voters - missed;
     }
 }

@@ -77,11 +77,10 @@ public final class Readiness {
     }
 
     /** By the leader's word if it is heard, since a member may never be sent its own removal. */
-    public List<Integer> voters() {
+    List<Integer> voters() {
         return leadingPeer(raft.term())
-                .map(Report::membership)
-                .orElseGet(raft::membership)
-                .voters();
+                .map(leader -> leader.membership().voters())
+                .orElseGet(() -> node.standsBy() ? List.of() : raft.membership().voters());
     }
 
     private Optional<Report> leadingPeer(long term) {

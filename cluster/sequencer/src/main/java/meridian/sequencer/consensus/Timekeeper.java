@@ -1,7 +1,6 @@
 package meridian.sequencer.consensus;
 
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
 import meridian.platform.Node;
@@ -62,16 +61,18 @@ public final class Timekeeper {
         announceRefusal();
     }
 
-    /** Goes by the latest of the peers' venue times, if they make a majority with this member. */
+    /** Goes by the leader's venue time, or else by the latest of the peers', if they make a majority with this member. */
     private void keepWith(List<Survey.Heard> answers, int voters, long nowNanos) {
-        LongSummaryStatistics offsets = answers.stream()
+        List<Survey.Heard> fresh = answers.stream()
                 .filter(heard ->
                         heard.report().is(Flag.TIME_AGREED) && nowNanos - heard.askedNanos() <= SLOWEST_ANSWER_NANOS)
+                .toList();
+        boolean led = fresh.stream().anyMatch(heard -> heard.report().is(Flag.LEADS));
+        fresh.stream()
+                .filter(heard -> led ? heard.report().is(Flag.LEADS) : fresh.size() >= voters / 2)
                 .mapToLong(heard -> heard.report().venueNanos() - heard.askedNanos())
-                .summaryStatistics();
-        if (offsets.getCount() >= Math.max(1, voters / 2)) {
-            venueClock.notFarBeyond(offsets.getMax(), nowNanos);
-        }
+                .max()
+                .ifPresent(offsetNanos -> venueClock.notFarBeyond(offsetNanos, nowNanos));
     }
 
     private void announceRefusal() {

@@ -20,6 +20,7 @@ import meridian.sequencer.peer.PeerFrame;
  * @param reach how well submitters reach it. More is better
  * @param fingerprint its fingerprint at the index that the question named, or {@link #NO_FINGERPRINT}
  * @param lives nothing that an earlier life than these has sent can change its term or log any more
+ * @param votersHeard how many it has been in touch with for some seconds, itself included; 0 from release 0.4.0
  */
 public record Report(
         int id,
@@ -32,7 +33,8 @@ public record Report(
         long reach,
         long fingerprint,
         Lives lives,
-        StreamEnds ends) {
+        StreamEnds ends,
+        int votersHeard) {
     public static final long NO_FINGERPRINT = 0;
 
     /** One that gives no numbers of records. */
@@ -47,7 +49,19 @@ public record Report(
             long reach,
             long fingerprint,
             Lives lives) {
-        this(id, term, last, membership, flags, epochNanos, venueNanos, reach, fingerprint, lives, StreamEnds.UNKNOWN);
+        this(
+                id,
+                term,
+                last,
+                membership,
+                flags,
+                epochNanos,
+                venueNanos,
+                reach,
+                fingerprint,
+                lives,
+                StreamEnds.UNKNOWN,
+                0);
     }
 
     /** On the wire by ordinal: add at the end. */
@@ -88,9 +102,7 @@ public record Report(
         /** Its directory is a copy, which may be old, and it has applied no live leader's input on it. */
         COPIED,
         /** A relay has not answered it, and so may hold records that its log would not give. */
-        RELAY_SILENT,
-        /** It has been in touch with every voter for some seconds. */
-        HEARS_ALL
+        RELAY_SILENT
     }
 
     public boolean is(Flag flag) {
@@ -141,7 +153,8 @@ public record Report(
                         .fingerprint(fingerprint)
                         .logSequence(ends.logSequence())
                         .relayId(ends.relayId())
-                        .relaySequence(ends.relaySequence()),
+                        .relaySequence(ends.relaySequence())
+                        .votersHeard(votersHeard),
                 lives.encode(body).array());
     }
 
@@ -167,7 +180,8 @@ public record Report(
                 report.reach(),
                 report.fingerprint(),
                 Lives.decode(body),
-                new StreamEnds(report.logSequence(), report.relayId(), report.relaySequence())));
+                new StreamEnds(report.logSequence(), report.relayId(), report.relaySequence()),
+                report.votersHeard()));
     }
 
     private static Set<Flag> decodeFlags(long bits) {

@@ -1,8 +1,7 @@
 package meridian.stream.ingress;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -24,7 +23,7 @@ public final class DiskReporter implements Duty {
     private static final int MESSAGE_BYTES = Envelope.HEADER_BYTES + DiskReportEncoder.BLOCK_LENGTH;
 
     private final Node node;
-    private final Supplier<List<Integer>> voters;
+    private final IntSupplier voters;
     private final Ingress ingress;
     private final DiskMarks marks;
     private final Ballast ballast;
@@ -36,7 +35,7 @@ public final class DiskReporter implements Duty {
     private volatile boolean unreported;
     private volatile DiskLevel level = DiskLevel.Ample;
 
-    private DiskReporter(Node node, Network network, Supplier<List<Integer>> voters) {
+    private DiskReporter(Node node, Network network, IntSupplier voters) {
         this.voters = voters;
         this.node = node;
         ingress = SequencerClient.patient(node, network);
@@ -51,14 +50,12 @@ public final class DiskReporter implements Duty {
 
     /** For a node that takes all the sequencers of its site for voters. A relay's report does not depend on them. */
     public static void start(Node node) {
-        List<Integer> all = node.site().nodes(NodeRole.SEQUENCER).stream()
-                .map(NodeConfig::id)
-                .toList();
-        start(node, () -> all);
+        int all = node.site().nodes(NodeRole.SEQUENCER).size();
+        start(node, () -> node.standsBy() ? 0 : all);
     }
 
-    /** @param voters their IDs, for any thread */
-    public static void start(Node node, Supplier<List<Integer>> voters) {
+    /** @param voters how many there are, or 0 while this node's disk is of no use to the venue. For any thread */
+    public static void start(Node node, IntSupplier voters) {
         Network network = node.newNetwork();
         node.run("disk", network, new DiskReporter(node, network, voters));
     }
@@ -79,7 +76,7 @@ public final class DiskReporter implements Duty {
             node.background().execute(this::measure);
         }
         // One at a time, so that an outage piles up none. A standby's disks must not stop the venue.
-        if (unreported && !node.standsBy() && ingress.available() && ingress.pendingBytes() == 0) {
+        if (unreported && ingress.available() && ingress.pendingBytes() == 0) {
             unreported = false;
             report();
         }
@@ -96,11 +93,10 @@ public final class DiskReporter implements Duty {
         ingress.close();
     }
 
-    /** The room of a sequencer that does not vote is of no use to the venue. */
     private void report() {
-        List<Integer> ids = voters.get();
-        if (!node.config().has(NodeRole.SEQUENCER) || ids.contains(node.config().id())) {
-            describe(node.config(), node.cluster(), ids.size(), report.level(level));
+        int count = voters.getAsInt();
+        if (node.config().has(NodeRole.SEQUENCER) ? count > 0 : !node.standsBy()) {
+            describe(node.config(), node.cluster(), count, report.level(level));
             ingress.service(message, 0, MESSAGE_BYTES);
         }
     }

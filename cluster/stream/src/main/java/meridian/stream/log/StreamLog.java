@@ -261,6 +261,10 @@ public final class StreamLog implements AutoCloseable {
         });
     }
 
+    public boolean hasFailed() {
+        return failure != null;
+    }
+
     /** How often blocks have been taken back. */
     public long cuts() {
         return cuts;

@@ -105,8 +105,19 @@ public final class Relay implements Duty {
     public void close() {
         upstream.close();
         server.close();
-        try (log) {
-            shared.withdraw();
+        try {
+            log.close();
+        } finally {
+            withdrawMemory();
+        }
+    }
+
+    /** Blocks that could not be written stay in it for the next start, unless that would not find it. */
+    private void withdrawMemory() {
+        try {
+            if (!log.hasFailed() || !shared.isPublished()) {
+                shared.withdraw();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -63,6 +63,10 @@ final class SharedMemory implements AttestationHandler {
         return live.ring();
     }
 
+    boolean isPublished() {
+        return live.isPublished(directory);
+    }
+
     void publish() throws IOException {
         live.publish(directory);
     }

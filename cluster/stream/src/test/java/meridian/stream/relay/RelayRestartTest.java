@@ -80,6 +80,24 @@ class RelayRestartTest {
         }
     }
 
+    @Test
+    void aRelayThatIsStoppedKeepsItsMemoryIfItCouldNotWrite() throws IOException {
+        try (StreamCluster cluster = new StreamCluster(directory, 3, 1)) {
+            Path home = cluster.config(RELAY).directory();
+            Path memory = LiveFile.publishedBy(home);
+            Files.createDirectory(home.resolve("stream-end"));
+            cluster.commit(1_000);
+            cluster.await(
+                    "a write fails", () -> cluster.node(RELAY).haltReason().isDone());
+
+            cluster.stop(RELAY);
+
+            assertThat(memory).exists();
+            assertThat(LiveFile.publishedBy(home)).isEqualTo(memory);
+            LiveFileLock.deleteWith(memory);
+        }
+    }
+
     /** Two containers can share their memory and the path of their relays' directories. */
     @Test
     void theMemoryOfALivingRelayIsLeftAlone() throws IOException {
