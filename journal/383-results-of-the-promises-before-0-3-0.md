@@ -83,7 +83,7 @@ Each row gives the latest result at that release, and what was still broken.
 The numbers are runs of the outsider. The journal has them all, with their commits and the failures too: [192](192-the-promises-checked-from-outside.md#every-run) up to 48, [198](198-the-promises-checked-again.md#every-run) up to 92, [199](199-the-promises-checked-a-third-time.md#every-run) up to 120, [200](200-the-promises-checked-after-the-fixes.md#every-run) up to 138, [201](201-margin-feeds-and-foreign-disks.md#every-run) up to 182, and then [202](202-the-promises-checked-at-the-close.md#every-run).
 
 "Held" means only that it held there, mostly at up to 20,000 requests a second, on a shared machine. Only the runs from 219 on had the last code. "Every run" means those from 183 on.
-IDs are [known issues](../docs/known-issues.md), and one that is named beside "held" breaks the promise in a case that the runs did not reach. "Tests only" means that nothing outside `mvn verify` has checked it since the fixes.
+IDs are [known issues](../README.md#known-issues), and one that is named beside "held" breaks the promise in a case that the runs did not reach. "Tests only" means that nothing outside `mvn verify` has checked it since the fixes.
 
 | | Promise | Latest result |
 |---|---|---|

@@ -395,6 +395,14 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [381](381-runs-before-release-0-3-0.md) Runs before release 0.3.0
 - [590](590-the-manual-followed-from-scratch.md) The manual, followed from scratch
 
+## Correctness after 0.4.0
+
+- [700](700-an-old-history-never-wins.md) An old history never wins
+- [710](710-what-a-backup-believes.md) What a backup believes
+- [720](720-mending-the-history.md) Mending the history in place
+- [740](740-keeping-tags-for-a-stalled-client.md) Keeping tags for a client that has stalled
+- [741](741-one-rule-for-lost-history.md) One rule for telling clients of lost history
+
 ## Bugs
 
 One page for each bug, in [bugs/](bugs): how it was found, how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
@@ -410,6 +418,31 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
+- [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
+- [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
+- [X10](bugs/X10-a-nodes-message-is-numbered-twice.md) A node's own message can be numbered twice after a put-back
+- [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
+- [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
+- [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
+- [X18](bugs/X18-misleading-diagnostics.md) Some diagnostics mislead while disks are stalled or full
+- [X20](bugs/X20-a-damaged-archive-disconnects-readers.md) A damaged archive beside a fenced snapshotter disconnects readers
+- [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
+- [X23](bugs/X23-a-poisoned-login-cannot-be-rejected.md) A poisoned login cannot be rejected
+- [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record cannot be rejected if most witnesses died before they threw
+- [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
+- [X26](bugs/X26-some-state-is-not-counted.md) Some state is not counted against the heap
+- [X27](bugs/X27-an-old-node-can-start-after-an-activation.md) An old sequencer, relay or front end can start after an activation
+- [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
+- [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
+- [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
+- [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
+- [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
+- [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
+- [X38](bugs/X38-the-backlog-after-an-outage-is-late.md) The backlog after an outage is late
+- [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
+- [X40](bugs/X40-closing-orders-are-shed.md) Closing orders are shed beyond capacity
+- [X41](bugs/X41-a-starved-roll-is-late.md) A roll on starved processors is late
+- [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
 
 ### Partly fixed
 
@@ -420,21 +453,54 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
-- [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
+- [MG3](bugs/MG3-deleveraging-passed-over-the-first-in-line.md) Deleveraging passed over the account that was first in line
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
-- [O37](bugs/O37-long-round-trips-starved-the-venue.md) Long round trips made the desks starve a venue that had time to spare
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
+- [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
+- [X4](bugs/X4-damage-on-every-holder.md) Damage that passes for a torn tail on every holder loses an order
+- [X5](bugs/X5-a-raft-log-was-taken-on-trust.md) A Raft log without its own files was taken on trust
+- [X35](bugs/X35-a-parents-block-left-its-sub-accounts-free.md) A parent's block left its sub-accounts free
 
 ### Fixed
 
+- [AC2](bugs/AC2-passwords-went-to-a-revoked-key.md) Nodes and commands sent passwords to a front end's revoked key
+- [AC4](bugs/AC4-an-old-password-took-a-fix-session.md) A password that had been changed still took a FIX session
+- [BK1](bugs/BK1-a-backup-had-a-hole-after-a-remount.md) A continuous backup had a lasting hole after its volume was remounted
+- [BK2](bugs/BK2-a-site-lost-in-a-move-could-not-be-taken-over.md) A site that was lost during a move could not be taken over
+- [BK3](bugs/BK3-a-ready-standby-sequencer-refused-promotion.md) A standby sequencer was ready, and yet refused a promotion
+- [BK4](bugs/BK4-a-backup-succeeded-without-confirmed-records.md) A single backup succeeded without records that were confirmed before it began
+- [BK5](bugs/BK5-the-old-sites-backup-ruined-the-place.md) The old site's backup ruined the place when it woke
+- [BK6](bugs/BK6-a-backup-copied-the-abandoned-site.md) A backup copied the abandoned site after a promotion
+- [BK8](bugs/BK8-a-move-lost-kept-responses.md) A planned move lost responses that were within the retention period
+- [BK9](bugs/BK9-two-promotes-stranded-a-sequencer.md) Two `promote` commands at once stranded a sequencer
+- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
+- [BK11](bugs/BK11-a-repeated-promote-gave-no-number.md) A repeated `promote` never gave the number
+- [BK12](bugs/BK12-lost-listed-one-of-two-losses.md) `lost` listed only one of two losses
+- [BK13](bugs/BK13-a-backup-stored-an-abandoned-snapshot.md) A backup stored a snapshot of an abandoned timeline
+- [BK14](bugs/BK14-two-restores-called-the-backup-damaged.md) Two restores at once called a sound backup damaged
+- [BK15](bugs/BK15-an-upload-had-no-deadline.md) An upload to an object store had no deadline
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [C6](bugs/C6-a-late-load-passed.md) A run could pass with waits of over 2 s, if the load had sent those requests late
 - [C9](bugs/C9-the-archive-lost-output-before-a-marker.md) The archive lost the output just before each snapshot marker
+- [CL1](bugs/CL1-a-slow-logon-let-late-orders-execute.md) A slow Logon let late orders execute
+- [CL2](bugs/CL2-a-replace-ignored-type-and-time-in-force.md) A FIX replace ignored its OrdType and TimeInForce
+- [CL3](bugs/CL3-an-abandoned-logon-reset-its-session.md) An abandoned Logon reset its session later
+- [CL4](bugs/CL4-two-kinds-of-rejected-report-were-not-repeated.md) Two kinds of rejected report were not repeated
+- [CL5](bugs/CL5-a-resetting-engine-was-not-told-of-a-loss.md) An engine that reset at Logon was never told of lost history
+- [CL6](bugs/CL6-a-withdrawn-quote-stayed-open-in-fix.md) A withdrawn quote stayed open in its session's FIX reports
+- [CL7](bugs/CL7-unsupported-messages-held-cancels-up.md) Unsupported messages held cancels up
+- [CL8](bugs/CL8-one-order-blocked-a-session-for-good.md) One order blocked a FIX session for good
+- [CL9](bugs/CL9-a-fetch-by-a-second-session-hung.md) A fetch by a firm's second session hung
+- [CO1](bugs/CO1-a-post-only-order-took-in-an-auction.md) A post-only order took in an auction
+- [CO2](bugs/CO2-a-buy-by-amount-overspent.md) A buy by amount overspent against icebergs
+- [CO3](bugs/CO3-fills-used-up-the-room-for-withdrawals.md) Fills used up the room for withdrawals
+- [CO4](bugs/CO4-moves-used-up-the-room-for-withdrawals.md) Moves of funds used up the room for withdrawals
+- [CO5](bugs/CO5-a-take-profit-blocked-a-stop-loss.md) A plain order to take profit got a stop-loss refused
 - [D1, D11, S12](bugs/D1-an-election-during-a-change-of-members.md) An election during a change of members replaced an acknowledged order, and a set that could not work was accepted
 - [D2](bugs/D2-a-failed-fsync-was-believed.md) After a failed fsync, a restarted sequencer acknowledged what was not on its disk
 - [D3, D12](bugs/D3-the-archive-was-overwritten.md) Archiving a segment could overwrite the archive's first file, and halted the node if the archive had been moved
@@ -484,6 +550,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [F20](bugs/F20-a-new-listing-was-refused-as-unknown.md) While market data lagged, a new listing was refused as unknown
 - [F21](bugs/F21-one-engines-receipts-spoke-for-another.md) One engine's receipts let the archive drop what another engine of the session lacked
 - [F22](bugs/F22-a-standbys-reject-locked-the-primary-out.md) A report that a standby had rejected locked the primary out
+- [F30](bugs/F30-orders-were-lost-during-a-logout.md) FIX orders that came while the venue was logging out were never answered
 - [K3](bugs/K3-nothing-looked-for-damage.md) Nothing looked for damage in stored history, and a damaged chunk was never mended
 - [K5](bugs/K5-undelivered-output-was-dropped-by-size.md) Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
 - [K6](bugs/K6-compact-headers-zeroed-passwords.md) With compact object headers, the benchmark sequenced wrong credentials, and the cause had only been guessed
@@ -495,6 +562,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
 - [K25](bugs/K25-restarting-for-ever.md) A node restarted for ever on a nearly full disk, or with a wrong JVM option
+- [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
 - [K35](bugs/K35-a-client-that-was-not-heard-stayed.md) A client that heard its front end, but was not heard, stayed for 15 s
 - [K36](bugs/K36-a-long-level-had-no-snapshot.md) A snapshot of orders was refused for a book with nearly 600,000 orders at one price
 - [K38](bugs/K38-a-roll-back-under-newer-rules.md) Going back to an older binary while the newer rules were in use was not refused beforehand
@@ -514,6 +582,12 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [L14](bugs/L14-no-damaged-response-while-both-replicas-serve.md) No test on real processes had a damaged response while both replicas served
 - [L15](bugs/L15-nothing-timed-an-upgrade.md) Nothing had checked the two seconds in an upgrade of this design
 - [L18](bugs/L18-the-benchmarks-processes-disagreed-about-the-time.md) The benchmark's processes disagreed about the time
+- [LB1](bugs/LB1-a-checked-exception-shifted-every-outcome.md) After a checked exception in a listener, each future got the next order's outcome
+- [LB2](bugs/LB2-trade-py-stayed-at-a-silent-front-end.md) An idle trade.py never left a silent front end
+- [LB4](bugs/LB4-a-query-client-was-stuck-after-lost-history.md) A `QueryClient` failed every call after lost history, and blamed the venue
+- [LB5](bugs/LB5-a-conflated-book-threw-at-a-new-subscription.md) A `LocalBook` threw at a new subscription to the conflated view
+- [LB6](bugs/LB6-a-traders-command-logged-a-program-out.md) A trader's command logged a running program out
+- [LB7](bugs/LB7-trade-py-sent-no-heartbeat-while-it-waited.md) trade.py sent no heartbeat while it waited for an outcome
 - [M1](bugs/M1-an-old-price-counted-as-fresh.md) A price from before an outage counted as fresh after it
 - [M2](bugs/M2-collateral-left-on-a-distrusted-price.md) Collateral could leave at a mark that the venue itself distrusted
 - [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
@@ -527,6 +601,15 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [M14](bugs/M14-a-bankrupt-account-kept-its-orders.md) A bankrupt account kept its orders for as long as somebody filled a few cents' worth
 - [M15](bugs/M15-a-cancel-waited-for-another-accounts.md) A mass cancel waited for another account's
 - [M16](bugs/M16-a-million-accounts-stalled-the-venue.md) Among a million accounts, liquidations and withdrawals stopped the venue
+- [MA1](bugs/MA1-a-slewed-clock-stepped-venue-time.md) One follower's corrected clock stepped venue time
+- [MA3](bugs/MA3-the-historys-lag-went-by-its-own-clock.md) The history's lag went by its own clock
+- [MA4](bugs/MA4-a-relay-erased-sound-records.md) One bad bit made a relay erase the only copy of confirmed orders
+- [MA5](bugs/MA5-drain-ignored-short-disks.md) `drain` allowed a stop that cancelled every order
+- [MA6](bugs/MA6-a-partly-cut-off-leader-answered-nobody.md) A leader that was cut off from one follower and the relays kept the lead
+- [MA7](bugs/MA7-a-running-history-never-said-that-its-records-had-expired.md) A running history never said that its records had expired
+- [MG1](bugs/MG1-the-cancel-timer-slept-through-an-outage.md) The cancel timer slept through an outage
+- [MG2](bugs/MG2-a-relisted-book-stayed-suspect.md) A relisted book was reported suspect for good
+- [MT1](bugs/MT1-a-migration-test-did-not-wait-for-the-archive.md) `MigrationTest` read an archive that did not exist yet
 - [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance
 - [O2, P1, K23, O12, O13, P7, L2](bugs/O2-front-ends-guessed-whose-the-trouble-was.md) Front ends guessed whether their trouble was their own
 - [O3, O4, O5](bugs/O3-clients-gave-up-their-scouts.md) Clients gave up scouts that were getting somewhere
@@ -547,6 +630,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
 - [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
 - [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
+- [O37](bugs/O37-long-round-trips-starved-the-venue.md) Long round trips made the desks starve a venue that had time to spare
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -561,6 +645,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P23](bugs/P23-two-gaps-in-standbys.md) Two gaps in standbys and waiting logins
 - [P24](bugs/P24-queries-starved-in-an-overload.md) In an overload, queries were refused for seconds on end
 - [P25](bugs/P25-a-risk-replica-came-back-late.md) A risk replica was ready only 33 s after every node had been killed
+- [PB2](bugs/PB2-an-export-that-was-cut-short-exited-with-0.md) An export that was cut short exited with 0
 - [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 - [R4, K9](bugs/R4-ready-while-far-behind.md) A witness that was seconds behind said "ready", and `ready-to-stop` let another be stopped
@@ -595,6 +680,11 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [R33](bugs/R33-a-front-end-outlived-given-up-records.md) A front end that outlived given-up records joined two histories
 - [R34](bugs/R34-a-replica-learned-of-a-timeline-late.md) A replica learned of a new timeline up to 25 ms late
 - [R35](bugs/R35-two-relays-on-sibling-branches.md) A replica flipped between two relays on sibling branches
+- [RC1](bugs/RC1-orders-behind-a-slow-logon-executed-late.md) Orders behind a slow Logon executed late
+- [RC3](bugs/RC3-two-old-disks-lost-an-order.md) Two old disks and late relays lost an order with no operator
+- [RC4](bugs/RC4-override-passed-over-a-stopped-relay.md) `override` gave up an order that a stopped relay held
+- [RC5](bugs/RC5-a-long-reference-paid-twice.md) A retyped reference of 129 characters paid twice
+- [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -634,6 +724,10 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [S42](bugs/S42-an-unfinished-drain-gave-no-reason.md) A drain that could not finish gave no reason
 - [S43](bugs/S43-refused-keys-looked-like-a-dead-venue.md) An operator whose keys were out of date was told that the venue was down
 - [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader
+- [SQ1](bugs/SQ1-one-full-disk-cancelled-every-order.md) One full disk of three cancelled every order once a sequencer had been removed
+- [SQ2](bugs/SQ2-relays-kept-the-old-voters.md) After a put-back, relays ignored changes of the members
+- [SQ3](bugs/SQ3-a-new-name-lost-the-logs.md) Changing `name` in the cluster file made every log count as lost
+- [SQ4](bugs/SQ4-an-old-disk-won-after-a-put-back.md) After a put-back, an old disk won the election
 - [T1](bugs/T1-a-restart-grew-with-uptime.md) A restart took longer, the longer the venue had run
 - [T2](bugs/T2-a-snapshot-forgot-a-blank-row.md) A replica that had loaded a snapshot differed from the others, and halted at every start
 - [T3](bugs/T3-a-login-at-the-start-of-an-outage.md) A login at the start of a long outage was told to give up
@@ -641,6 +735,14 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [T5](bugs/T5-a-failed-election-or-handover-stuck.md) A failed handover or election could stop the venue
 - [T7](bugs/T7-a-pause-of-the-machine-deposed-the-leader.md) A pause of the whole machine deposed the leader, and failed `MemberChangeTest`
 - [T8](bugs/T8-slow-members-never-finished-an-election.md) Slow members never finished an election, and `DurabilityTest`'s tracer starved them
+- [TC1](bugs/TC1-a-cancel-before-a-logout-was-dropped.md) A cancel just before a Logout was dropped
+- [TC3](bugs/TC3-a-reset-in-lost-history-hid-the-loss.md) A reset in lost history hid the loss
+- [TC5](bugs/TC5-a-firm-was-told-to-void-reports-that-stood.md) A firm was told to void reports that stood
+- [TC8](bugs/TC8-an-old-connection-cancelled-the-new-ones-orders.md) An old FIX connection cancelled the new one's orders
+- [TO1](bugs/TO1-a-sound-backup-restored-a-dead-venue.md) A backup that passed `--verify` restored a venue that never started
+- [TO2](bugs/TO2-a-restore-stranded-the-sql-history.md) After a restore, the SQL history could not go on
+- [TO3](bugs/TO3-a-move-lost-migrated-responses.md) A planned move lost the responses that a migration had carried over
+- [TO5](bugs/TO5-overlapping-commands-undid-each-other.md) `resume --all` opened a book that had just been halted
 - [U1](bugs/U1-another-transfer-passed-for-a-repeat.md) Another transfer under a used reference got the answer of a true repeat
 - [U2](bugs/U2-a-padded-reference-paid-again.md) A reference with a blank before or after it paid again
 - [U3](bugs/U3-a-restored-venue-forgot-silently.md) A restored venue let a client keep a fill that no longer existed
@@ -663,10 +765,26 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [U21](bugs/U21-a-nameless-client-resumed-across-a-loss.md) A client that named no timeline resumed across lost history
 - [U30](bugs/U30-no-command-worked-without-a-risk-replica.md) With no risk replica, a trader could not close from the command line
+- [UP1](bugs/UP1-an-undo-deleted-a-replicas-new-files.md) `migrate --undo` deleted a replica's new snapshots and archives
+- [UP2](bugs/UP2-an-added-node-blocked-the-undo.md) A migration could not be undone once the history node had been added
+- [UP6](bugs/UP6-rehearse-failed-on-a-migrated-venue.md) `rehearse` failed on a migrated venue
 - [V1](bugs/V1-an-upgraded-sequencer-diverged.md) An upgraded sequencer diverged
 - [V2](bugs/V2-two-releases-could-not-feed-one-front-end.md) Replicas of two releases could not feed one front end
 - [V3](bugs/V3-an-order-failed-after-a-restore.md) After a restore, `meridian order` failed although its order rested
 - [V4](bugs/V4-the-archive-lacked-a-jar.md) The release's archive lacked a jar
-- [F30](bugs/F30-orders-were-lost-during-a-logout.md) FIX orders that came while the venue was logging out were never answered
 - [W1](bugs/W1-a-lost-order-id-named-another-order.md) A lost `orderId` came to name another order
 - [W2](bugs/W2-a-new-stream-got-a-fill-without-its-name.md) A new private stream got an earlier fill without its `orderLinkId`
+- [WB1](bugs/WB1-one-order-stopped-the-history.md) One order stopped the history for good
+- [WB2](bugs/WB2-a-transfer-was-missing-from-the-ledger.md) A transfer was missing from the ledger
+- [WB5](bugs/WB5-prune-orders-deleted-a-live-order.md) `prune-orders` deleted the history of a live order
+- [WB16](bugs/WB16-a-statement-of-undone-records-had-no-warning.md) A statement of undone records had no warning
+- [WB18](bugs/WB18-restoring-the-database-doubled-deposits.md) Restoring the database doubled deposits
+- [X1](bugs/X1-override-did-not-ask-a-relay-that-was-down.md) `override` did not ask a relay that was down
+- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
+- [X6](bugs/X6-three-lost-disks-lost-kept-responses.md) Three lost disks lost responses that were within the retention period
+- [X9](bugs/X9-an-auction-had-a-second-price.md) An auction traded at a second price
+- [X12](bugs/X12-a-killed-relay-forgot-its-last-records.md) A killed relay forgot records that clients had heard of
+- [X19](bugs/X19-given-up-records-held-up-a-start.md) A relay's abandoned records held up a start
+- [X28](bugs/X28-a-relay-deleted-a-living-relays-memory.md) A relay deleted the shared memory of a living one
+- [X31](bugs/X31-a-shut-out-disk-blocked-the-next-start.md) A disk that was shut out blocked the next start
+- [X49](bugs/X49-no-build-ran-beside-the-last-release.md) No build ran the checkout beside release 0.4.0

@@ -1,6 +1,6 @@
 # K18: A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 
-Status: fixed for a pair. That a hundred accounts can still do it is a stated limit.
+Status: partly fixed. About a hundred accounts together can fill a book's open interest, so that others can only close.
 
 Found by: a model's review of what the project's own documents admit, at c2afe8e.
 

@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: fixed, with a stated limit.
+Status: partly fixed. With too few price feeds, a wrong or frozen price can cost the insurance fund or bystanders money.
 
 Found by: a model's test of the rules and a review of the fix for K12, each on real processes.
 

@@ -1,6 +1,6 @@
 # R20: Three gaps in how a replica starts from a snapshot
 
-Status: fixed.
+Status: partly fixed. Two `accept-state` commands at once can both succeed.
 
 Found by: a model's review of the fix for R1, by reading.
 

@@ -1,6 +1,6 @@
 # R21: `gone` was said of responses that the third replica still had
 
-Status: fixed.
+Status: partly fixed. If links are being reset, a subscriber can be told that its feed is gone although a replica has it.
 
 Found by: the outsider, on real processes.
 

@@ -1,6 +1,6 @@
 # RC7: A resend after two minutes was filled again
 
-Status: fixed.
+Status: partly fixed. A resend makes a second order once its tag is two minutes old and is not among [those that its session keeps](../../docs/tags.md#tags).
 
 Found by: the outside test of the whole cluster under faults, and before that as X16.
 

@@ -1,6 +1,6 @@
 # U20: A reference that a spreadsheet had changed paid again
 
-Status: fixed.
+Status: partly fixed. A transfer is paid again if a spreadsheet has turned its reference into other text, such as a date.
 
 Found by: the check of the promises ([journal 300](../300-the-check-of-release-0-3-0.md)).
 
