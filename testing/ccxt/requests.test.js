@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
 import { admittedSocket, newSpot, newTrader, place, play } from './scenes.js';
-import { eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
+import { createKey, eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
 const ids = (list) => list.map(({ id }) => id);
@@ -98,6 +98,18 @@ async function cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty() {
   await assert.rejects(trader.cancelAllOrders(symbol));
 }
 
+/** The server asks for the listings once a second. */
+async function cancelAllReachesABookThatHasJustBeenListed() {
+  const trader = await ready(await createKey(12, 'trade'), url);
+  for (const symbol of ['FRESH-A', 'FRESH-B', 'FRESH-C', 'FRESH-D']) {
+    await meridian(`list-asset ${symbol} 6`);
+    await meridian(`list-instrument ${symbol} --base ${symbol} --price 10 --tick 0.01 --lot 1`);
+    await meridian(`order buy 1 ${symbol} 10 --session 12`);
+    await patiently(() => trader.privatePostV5OrderCancelAll({ category: 'spot' }));
+    assert.deepEqual((await eventually(() => trader.privateGetV5OrderRealtime({ category: 'spot', symbol }))).result.list, []);
+  }
+}
+
 /** These orders have neither a tag nor a signature, so only the servers' bookkeeping keeps each from being made twice. */
 async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
   const trader = await newTrader(107);
@@ -132,5 +144,6 @@ await play(
   nothingTradesAfterCancelAll,
   cancelAllSaysWhatAHaltedBookKeeps,
   cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty,
+  cancelAllReachesABookThatHasJustBeenListed,
   serversThatTakeTurnsGiveEachOrderItsOwnOutcome,
 );

@@ -42,6 +42,10 @@ final class CancelAll {
 
     /** One order with its names in the API, or a whole book if those are null. */
     private record Target(int bookId, OrderName order, JsonObject names) {
+        static Target wholeBook(int bookId) {
+            return new Target(bookId, null, null);
+        }
+
         UnsafeBuffer request() {
             return order == null ? OrderRequests.cancelAll(bookId) : OrderRequests.cancel(bookId, order);
         }
@@ -74,10 +78,7 @@ final class CancelAll {
         this.trading = trading;
         this.instruction = instruction;
         ids = trading.markets().ids();
-        bookIds = trading.markets().chosenBy(instruction.fields()).stream()
-                .filter(market -> market.listing().status() != InstrumentStatus.Delisted)
-                .map(Market::id)
-                .collect(toSet());
+        bookIds = chosenBooks().collect(toSet());
         filter = OrderFilter.of(instruction.fields());
         instruction.fields().refuseUnread();
     }
@@ -88,7 +89,7 @@ final class CancelAll {
         CompletableFuture<List<Target>> targets = filter.equals(OrderFilter.ALL)
                 ? claim().thenCombine(everything(), (claimed, all) -> all)
                 : claim().thenCompose(claimed -> listed(Long.MAX_VALUE));
-        targets.thenCompose(this::round).whenComplete((done, failure) -> {
+        targets.thenCompose(this::round).thenCompose(known -> onNewBooks()).whenComplete((done, failure) -> {
             if (failure == null) {
                 answer.complete(result().put("success", "1"));
             } else { // A refusal would say that nothing was cancelled.
@@ -96,6 +97,26 @@ final class CancelAll {
             }
         });
         return Refusal.after(KeySession.UNKNOWN_NANOS, answer, Refusal::unknownOutcome);
+    }
+
+    private Stream<Integer> chosenBooks() {
+        return trading.markets().chosenBy(instruction.fields()).stream()
+                .filter(market -> market.listing().status() != InstrumentStatus.Delisted)
+                .map(Market::id);
+    }
+
+    /** A book can have orders before this server has its listing. That is not waited for once the venue has long stopped answering queries. */
+    private CompletableFuture<Void> onNewBooks() {
+        Markets markets = trading.markets();
+        if (instruction.fields().has("symbol") || answer.isDone() || !markets.isCurrent()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return markets.catchUpWith(claimSequence)
+                ? round(chosenBooks()
+                        .filter(id -> !bookIds.contains(id))
+                        .map(Target::wholeBook)
+                        .toList())
+                : CompletableFuture.completedFuture(null).thenComposeAsync(later -> onNewBooks(), NEXT_ROUND);
     }
 
     /** Uses up the signature. The venue does that even for a key that may only cancel just now. */
@@ -109,7 +130,7 @@ final class CancelAll {
                 .completeOnTimeout(List.of(), LISTING_MILLIS, MILLISECONDS)
                 .exceptionally(unanswered -> List.of())
                 .thenApply(orders -> Stream.concat(
-                                orders.stream(), bookIds.stream().map(id -> new Target(id, null, null)))
+                                orders.stream(), bookIds.stream().map(Target::wholeBook))
                         .toList());
     }
 

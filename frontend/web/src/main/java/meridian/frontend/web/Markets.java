@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class Markets implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Markets.class);
     private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long HURRIED_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final WebSettings.Login login;
@@ -35,6 +36,7 @@ final class Markets implements Runnable {
     private volatile ReferenceData listings;
     private volatile JsonObject timelineSummary = new JsonObject();
     private volatile long refreshedNanos = System.nanoTime() - STALE_NANOS;
+    private volatile boolean isAwaited;
     private volatile long venueMinusLocalNanos;
 
     Markets(WebSettings.Login login) {
@@ -46,12 +48,10 @@ final class Markets implements Runnable {
         try (ClientNetwork network = login.networks().get();
                 QueryClient venue = new QueryClient(
                         network, Clock.SYSTEM, login.queriesAndFeeds(), login.sessionId(), login.password())) {
-            for (long dueNanos = System.nanoTime();
-                    !Thread.currentThread().isInterrupted();
-                    network.poll(venue.idleNanos())) {
-                if (System.nanoTime() - dueNanos >= 0) {
+            for (; !Thread.currentThread().isInterrupted(); network.poll(venue.idleNanos())) {
+                if (System.nanoTime() - refreshedNanos >= (isAwaited ? HURRIED_REFRESH_NANOS : REFRESH_NANOS)) {
+                    isAwaited = false;
                     refresh(venue.reference());
-                    dueNanos = refreshedNanos + REFRESH_NANOS;
                 }
                 venue.doWork(System.nanoTime());
             }
@@ -182,6 +182,15 @@ final class Markets implements Runnable {
     long venueNanos() {
         requireCurrent();
         return System.nanoTime() + venueMinusLocalNanos;
+    }
+
+    /** Whether it has every book that was listed up to that record. If not, it asks again soon. */
+    boolean catchUpWith(long sequence) {
+        if (reference().sequence() >= sequence) {
+            return true;
+        }
+        isAwaited = true;
+        return false;
     }
 
     boolean hasHeardSince(long nanos) {
