@@ -1,0 +1,17 @@
+# X17: Two like orders that are signed in one millisecond count as one
+
+Status: open.
+
+Found by: the design of the web API ([440](../440-web-servers-take-turns-at-a-key.md)). The second gets 110072, with the ID of the first.
+
+## Cause
+
+Without an `orderLinkId`, the two requests are the same in every byte.
+
+## Fix
+
+None can exist. Whatever carried out the second would also carry out a replay, which must be refused. Give each order an `orderLinkId`.
+
+## Test
+
+`mistakes` in `testing/ccxt/private.test.js` shows the refusal. A test that expected two orders would contradict it.
