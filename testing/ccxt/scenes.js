@@ -54,8 +54,8 @@ export function place(client, symbol, side, amount, price, params = {}) {
   );
 }
 
-/** A connection to /v5/trade, with the answer to its auth. @param {{apiKey: string, secret: string}} client @param {string} server */
-export async function tradeSocket({ apiKey, secret }, server = url) {
+/** A connection to /v5/trade, with the answer to its auth. @param {{apiKey: string, secret: string}} client @param {string} server @param {number} expires */
+export async function tradeSocket({ apiKey, secret }, server = url, expires = Date.now() + 59_000) {
   const socket = new WebSocket(`${server.replace('http', 'ws')}/v5/trade`);
   const waiting = [];
   socket.on('message', (text) => {
@@ -69,7 +69,6 @@ export async function tradeSocket({ apiKey, secret }, server = url) {
       const header = { 'X-BAPI-TIMESTAMP': Date.now(), 'X-BAPI-RECV-WINDOW': 60_000 };
       socket.send(JSON.stringify({ op, reqId: waiting.push(resolve) - 1, header, args }), (failure) => failure && reject(failure));
     });
-  const expires = Date.now() + 59_000;
   const auth = await ask('auth', apiKey, expires, createHmac('sha256', secret).update(`GET/realtime${expires}`).digest('hex'));
   return { socket, ask, auth };
 }

@@ -1,12 +1,16 @@
 package meridian.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The web API answers rightly or refuses. Each scene of these scripts in testing/ccxt has accounts of its own. */
 class WebAnswersTest {
@@ -24,6 +28,21 @@ class WebAnswersTest {
     @ValueSource(strings = {"requests", "reads", "guards", "outages", "loss"})
     void everyScenePasses(String script) throws Exception {
         ccxt.run(script + ".test.js");
+    }
+
+    @Test
+    @ExpectedToFail("X32: an auth opens connections until it expires")
+    void aCopiedAuthIsRefused() throws Exception {
+        ccxt.run("copied-auth.test.js");
+    }
+
+    @Test
+    void commandsOnTheSameVenueNameAMistakenAccountOrAmount() {
+        assertThat(Shell.on(venue, "fills 99999").output()).contains("nothing of account 99999");
+        assertThat(Shell.on(venue, "statement 99999").output()).contains("nothing of account 99999");
+        assertThat(Shell.on(venue, "protect --notional 0").output()).contains("--notional must be positive");
+        assertThat(Shell.on(venue, "move-funds -5 USD --from 11 --to 12").output())
+                .contains("must be positive");
     }
 
     @AfterAll

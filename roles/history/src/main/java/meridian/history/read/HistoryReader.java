@@ -46,6 +46,11 @@ public final class HistoryReader {
         return progress;
     }
 
+    public boolean hasEntriesOf(int accountId) throws SQLException {
+        return !sql.list("select 1 from ledger where account_id = ? limit 1", row -> 1, accountId)
+                .isEmpty();
+    }
+
     /** By its symbol in any case, or by its ID. */
     public Instrument instrument(String name) {
         String wanted = name.strip();

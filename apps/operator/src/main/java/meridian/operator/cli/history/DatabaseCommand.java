@@ -93,4 +93,13 @@ abstract class DatabaseCommand extends ClusterCommand {
                             Period.format(history.progress().openedNanos()));
         }
     }
+
+    /** The history has no list of accounts, so it cannot tell a mistyped one from one that has never had funds. */
+    final void noteIfUnknown(HistoryReader history, int accountId) throws SQLException {
+        if (accountId > 0 && !history.hasEntriesOf(accountId)) {
+            err().printf(
+                            "Note: the history has nothing of account %d. It does not exist, or has never had funds.%n",
+                            accountId);
+        }
+    }
 }

@@ -53,6 +53,7 @@ public final class FillsCommand extends DatabaseCommand {
         try (Sql sql = database.connectToRead()) {
             HistoryReader history = readLatest(sql, cluster);
             noteIfBeforeOpening(history, period.fromNanos());
+            noteIfUnknown(history, accountId);
             int instrumentId =
                     instrument == null ? 0 : history.instrument(instrument).id();
             Lines lines = new Lines(

@@ -33,6 +33,7 @@ public final class StatementCommand extends DatabaseCommand {
         try (Sql sql = database.connectToRead()) {
             HistoryReader history = readLatest(sql, cluster);
             noteIfBeforeOpening(history, period.fromNanos());
+            noteIfUnknown(history, statement.accountId());
             Lines lines = new Lines(
                     out(),
                     csv,

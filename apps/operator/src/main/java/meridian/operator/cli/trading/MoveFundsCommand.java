@@ -34,6 +34,9 @@ public final class MoveFundsCommand extends TraderCommand {
         Catalogue catalogue = new Catalogue(venue().query(QueryClient::reference));
         Asset asset = catalogue.asset(symbol);
         long atoms = Decimals.parse(amount, asset.decimals());
+        if (atoms <= 0) {
+            throw new OperatorException("the amount must be positive");
+        }
         try (TraderClient trader = venue().trader(response -> {})) {
             long sequence = Venue.outcome(trader.moveFunds(fromAccountId, toAccountId, asset.id(), atoms))
                     .sequence();

@@ -59,7 +59,11 @@ public final class ProtectCommand extends TraderCommand {
         Protection protection = off ? Protection.OFF : Protection.within(window).fills(fills);
         if (notional != null) {
             Asset asset = Catalogue.of(venue).asset(assetSymbol);
-            protection = protection.notional(asset.id(), Decimals.parse(notional, asset.decimals()));
+            long atoms = Decimals.parse(notional, asset.decimals());
+            if (atoms < 0 || (atoms == 0 && fills == 0)) {
+                throw new OperatorException("--notional must be positive");
+            }
+            protection = protection.notional(asset.id(), atoms);
         }
         try (TraderClient trader = venue.trader(response -> {})) {
             long sequence = Venue.outcome(trader.setProtection(protection)).sequence();
