@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import meridian.platform.config.FreePorts;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -111,7 +112,10 @@ class NettyNetworkTest {
         serverSide.listen(address, Wire.PEER, server);
         clientSide.connect(address, Wire.RAW, client);
         pollUntil(() -> client.link != null);
-        byte[] oldHello = HexFormat.of().parseHex("14000000" + "0c00010008000300" + "0000000000000000" + "03000300");
+        // It is short, as those without compression were, and names the oldest version that this binary runs beside.
+        String version = "%02x00".formatted(KnownVersions.ALL.newest() - 1);
+        byte[] oldHello =
+                HexFormat.of().parseHex("14000000" + "0c00010008000300" + "0000000000000000" + "0300" + version);
         client.link.send(new UnsafeBuffer(oldHello), 0, oldHello.length);
         client.say("\2\0\0\0hi");
         pollUntil(() -> server.heard.contains("hi"));
