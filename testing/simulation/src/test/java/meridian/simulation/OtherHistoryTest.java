@@ -65,6 +65,10 @@ class OtherHistoryTest {
     @EnumSource(Source.class)
     void norIfItIsBeyondTheEndOfTheStream(Source source) {
         partFrom(source, Long.MAX_VALUE);
+        if (venue.oracle.sequence() >= otherEnd - SNAPSHOT_EVERY) { // A burst of orders has waited out the outage.
+            venue.close();
+            partFrom(source, Long.MAX_VALUE, 2 * ABANDONED_RECORDS);
+        }
         assertThat(venue.oracle.sequence()).isLessThan(otherEnd - SNAPSHOT_EVERY);
 
         restartEveryReplicaWithOnly(otherDisk);
@@ -240,9 +244,13 @@ class OtherHistoryTest {
     }
 
     private void partFrom(Source source, long retainedMessages) {
+        partFrom(source, retainedMessages, ABANDONED_RECORDS);
+    }
+
+    private void partFrom(Source source, long retainedMessages, int otherRecords) {
         open(source == Source.ANOTHER_CLUSTER ? SEED + 2 : SEED, Layout.COMPACT, retainedMessages);
         long startNanos = venue.scheduler.nanoTime();
-        runUntil(venue.oracle.sequence() + ABANDONED_RECORDS);
+        runUntil(venue.oracle.sequence() + otherRecords);
         otherEnd = venue.oracle.sequence();
         otherDisk = filesOf(snapshotter(), "snapshots", "output");
         long lastedNanos = venue.scheduler.nanoTime() - startNanos;
