@@ -234,9 +234,19 @@ public final class Migration {
 
     /** Nodes may have been added and removed since. The old release will run those of its own cluster file. */
     private List<OldNode> migratedNodes() throws IOException {
-        return Files.exists(oldClusterFile) && Files.notExists(newClusterFile)
-                ? OldNode.listedIn(oldClusterFile)
-                : nodes;
+        if (Files.notExists(oldClusterFile) || Files.exists(newClusterFile)) {
+            return nodes;
+        }
+        List<OldNode> migrated = OldNode.listedIn(oldClusterFile);
+        for (OldNode then : migrated) {
+            for (OldNode now : nodes) {
+                if (now.name().equals(then.name()) && !now.directory().equals(then.directory())) {
+                    throw new MigrationException("the directory of " + now.name() + " has moved to " + now.directory()
+                            + ". Say so in " + oldClusterFile + " too, since the old release will go by that");
+                }
+            }
+        }
+        return migrated;
     }
 
     private void restoreClusterFile() throws IOException {

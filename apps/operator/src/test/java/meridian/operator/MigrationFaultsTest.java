@@ -256,6 +256,18 @@ class MigrationFaultsTest {
     }
 
     @Test
+    void goingBackIsRefusedIfTheOldClusterFileWouldMissADirectoryThatHasMoved() throws IOException {
+        migrate();
+        Path file = venue.resolve("cluster.toml");
+        Files.move(venue.resolve("risk-1"), venue.resolve("elsewhere"));
+        Files.writeString(file, Files.readString(file).replaceAll("(directory *= *\"[^\"]*)risk-1", "$1elsewhere"));
+        Map<Path, Integer> before = contents();
+
+        assertThat(Shell.on(venue, "migrate --undo").output()).contains("risk-1 has moved", "cluster.toml.format-6");
+        assertThat(contents()).isEqualTo(before);
+    }
+
+    @Test
     void mistakesAreRefusedWithTheirCause() throws Exception {
         assertThat(Shell.on(venue, "migrate").output()).contains("--old-release");
         assertThat(Shell.on(venue, "migrate --old-release " + home).output()).contains("is not a release");

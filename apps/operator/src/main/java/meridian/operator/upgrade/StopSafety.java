@@ -192,9 +192,12 @@ public record StopSafety(List<NodeStatus> statuses) {
         return whyDisksRunShort(relays, (relays.size() + 1) / 2, lost);
     }
 
-    /** The core counts a node that is silent as having no room. */
+    /** The core counts a node that is silent as having no room, and one that is not ready may be about to stop. */
     private static Optional<String> whyDisksRunShort(List<NodeStatus> nodes, int needed, Predicate<NodeStatus> lost) {
-        List<NodeStatus> running = nodes.stream().filter(NodeStatus::answered).toList();
+        List<NodeStatus> running = nodes.stream()
+                .filter(NodeStatus::answered)
+                .filter(lost.or(NodeStatus::ready).or(status -> status.number("disk_level") > 0))
+                .toList();
         List<NodeStatus> left = running.stream().filter(lost.negate()).toList();
         String names = left.stream()
                 .filter(status -> status.number("disk_level") > 0)

@@ -198,6 +198,16 @@ class StopSafetyTest {
     }
 
     @Test
+    void theRoomOfARelayThatHasBeenDrainedDoesNotCount() {
+        List<String> relays =
+                cluster.nodes(NodeRole.RELAY).stream().map(NodeConfig::name).toList();
+        relays.subList(0, relays.size() / 2 - 1).forEach(name -> json(name).put("disk_level", 2));
+        json(relays.get(relays.size() / 2 - 1)).put("ready", false);
+
+        assertThat(verdict(relays.get(relays.size() - 1))).contains("short of disk");
+    }
+
+    @Test
     void andARelayWhileHalfOfThemAre() {
         List<NodeConfig> relays = cluster.nodes(NodeRole.RELAY);
         String last = relays.get(relays.size() - 1).name();
