@@ -88,18 +88,37 @@ class AuctionsTest {
     }
 
     @Test
-    void anAccountThatMeetsItselfLosesNoMoreOfOneOrderThanOfTheOther() {
-        alice.sells(1).at(90);
-        bob.sells(10).at(100);
-        alice.buys(11).at(110);
+    void anAccountsBidAndAskCannotMoveThePriceAndThenCancelEachOther() {
+        alice.buys(100).at(110);
+        bob.sells(100).at(90);
+        exchange.session(carol.account(), SPOT, session -> {}).buys(1).at(109);
+        carol.replaces(carol.sells(1).at(115), 1, 109);
 
         endTheAuction();
 
-        alice.hears(
+        alice.hears("filled #1: 100 at 100 as Maker, 0 open, fee 0");
+        exchange.expectAsks(SPOT, level(1, 109));
+    }
+
+    @Test
+    void underVersionFourAnAccountThatMeetsItselfLosesNoMoreOfOneOrderThanOfTheOther() {
+        Exchange older = Exchange.foundedOn(4);
+        Trader both = older.trader(SPOT, 10_000_000);
+        older.send.setStatus(SPOT, InstrumentStatus.Halted);
+        older.send.write(new StartAuctionEncoder()::wrapAndApplyHeader).millis(1_000);
+        older.send.request(Sender.OPERATOR);
+        both.sells(1).at(90);
+        older.trader(SPOT, 1).sells(10).at(100);
+        both.buys(11).at(110);
+
+        older.send.advance(SECOND);
+        older.send.tick();
+
+        both.hears(
                 "replaced #2: 10 open at 110, kept place Yes",
                 "cancelled #1: 1 SelfTrade",
                 "filled #2: 10 at 100 as Taker, 0 open, fee 0");
-        alice.has(COINS, 1_010, 0);
+        both.has(COINS, 1_010, 0);
     }
 
     @Test

@@ -224,6 +224,22 @@ class FixRequestsTest {
         hears("logon Yes: received 0, origin 4");
     }
 
+    @Test
+    void aLiquidationThatClosesOnlyAPartEndsItsOrder() {
+        Trader buyer = alice.on(Exchange.PERPETUAL);
+        Trader maker = exchange.trader(Exchange.PERPETUAL, 10_000_000);
+        maker.sells(9_000).at(100);
+        buyer.buys(9_000).at(100);
+        exchange.jump(Exchange.PERPETUAL, 93);
+        maker.buys(10).at(93);
+
+        buyer.isLiquidated();
+
+        hears(
+                "Filled /: 10 filled and 8990 open of 9000, refusal 0",
+                "Cancelled /: 10 filled and 0 open of 9000, refusal 0");
+    }
+
     private void reset(long firstUnseen, long passwordMark) {
         send.write(new ClearingLogonEncoder()::wrapAndApplyHeader)
                 .sessionId(alice.session())

@@ -242,6 +242,18 @@ class StopsTest {
         exchange.expectAsks(PERPETUAL, level(10, 110));
     }
 
+    @Test
+    void aStopLimitClosesWhatIsLeftEvenBelowTheMinimum() {
+        send.amend(exchange.core.instrument(PERPETUAL), terms -> terms.minNotional(500));
+        alice.sells(10).reduceOnly().stop(98).at(97);
+        bob.buys(10).at(97);
+        alice.sells(9).at(97);
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears("triggered #2: 1 at 97, refusal 0", "filled #2: 1 at 97 as Taker, 0 open, fee 0");
+    }
+
     private void moveTrigger(long orderRef, long trigger) {
         send.write(new ReplaceStopEncoder()::wrapAndApplyHeader)
                 .orderRef(orderRef)

@@ -11,6 +11,7 @@ import meridian.core.state.Order;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
+import meridian.core.wire.Responses;
 import meridian.protocol.sbe.Side;
 
 /** The venue's order for one position of an account in liquidation: its limit, how much it needs, and the penalty. */
@@ -19,6 +20,7 @@ final class Closeout {
     final LongUnaryOperator wanted = this::wantedAt;
 
     private final State state;
+    private final Responses responses;
 
     /** The account's other positions, which no fill of this order changes. */
     private final Totals others = new Totals();
@@ -26,7 +28,8 @@ final class Closeout {
     private final Totals totals = new Totals();
     private long room;
 
-    Closeout(State state) {
+    Closeout(State state, Responses responses) {
+        this.responses = responses;
         this.state = state;
         this.ticket = new Ticket(state);
     }
@@ -43,6 +46,7 @@ final class Closeout {
     }
 
     void end() {
+        responses.liquidationOrderEnded(ticket);
         ticket.order.setOpen(0);
         ticket.finish();
     }

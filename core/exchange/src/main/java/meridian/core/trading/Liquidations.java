@@ -8,6 +8,7 @@ import meridian.core.state.Position;
 import meridian.core.state.RollCallQueue;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DiskLevel;
@@ -60,7 +61,8 @@ public final class Liquidations {
             Matching matching,
             Deleveraging deleveraging,
             Shortfalls shortfalls,
-            AccountUpdates updates) {
+            AccountUpdates updates,
+            Responses responses) {
         this.state = state;
         this.margin = margin;
         this.cancels = cancels;
@@ -71,7 +73,7 @@ public final class Liquidations {
         this.updates = updates;
         this.account = new Account(state.accounts);
         this.position = new Position(state.positions);
-        this.closeout = new Closeout(state);
+        this.closeout = new Closeout(state, responses);
     }
 
     public void onLiquidate(LiquidateDecoder proposal) {

@@ -12,6 +12,7 @@ import meridian.core.state.StopQueues;
 import meridian.core.state.SweepQuotas;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 import meridian.core.wire.Feed;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
@@ -33,6 +34,8 @@ final class Matching {
     private static final int MEETINGS_OF_A_LONG_SWEEP = 32;
 
     private final Venue venue;
+    private final Version version;
+    private final SelfCrosses selfCrosses;
     private final OpenOrders openOrders;
     private final Books books;
     private final SweepQuotas sweepQuotas;
@@ -54,6 +57,8 @@ final class Matching {
 
     Matching(State state, Settlement settlement, Cancels cancels, QuoteProtection protection, Feed feed) {
         this.venue = state.venue;
+        this.version = state.version;
+        this.selfCrosses = new SelfCrosses(state, cancels);
         this.openOrders = state.openOrders;
         this.books = state.books;
         this.sweepQuotas = state.sweepQuotas;
@@ -77,10 +82,13 @@ final class Matching {
     void match(Ticket incoming) {
         cancels.trim(incoming);
         CancelReason stopped = null;
-        if (incoming.side().crosses(incoming.order.price())
-                && incoming.instrument().isOpen()) {
+        boolean crosses = incoming.side().crosses(incoming.order.price());
+        if (crosses && incoming.instrument().isOpen()) {
             stopped = sweep(incoming, null);
             charge(incoming, meetings);
+        } else if (crosses && version.active() >= 5) {
+            stopped = selfCrosses.prevent(incoming);
+            charge(incoming, selfCrosses.meetings());
         }
         if (incoming.order.open() == 0) {
             incoming.finish();

@@ -146,13 +146,17 @@ final class StopReleases implements FollowUp {
         if (ticket.session.isDisabled() || ticket.account.isBlocked()) {
             return ticket.session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.AccountBlocked;
         }
+        // Like an order that may not rest, one that closes all that is left has no minimum.
+        boolean closesAll = version.active() >= 5
+                && order.isReduceOnly()
+                && order.open() == ticket.position.opposite(ticket.side());
         RejectReason refusal = entry.checkTerms(
                 ticket.side(),
                 order.price(),
                 priceForMinimum,
                 order.open(),
                 order.isReduceOnly(),
-                order.mayRest(),
+                order.mayRest() && !closesAll,
                 true,
                 true);
         if (refusal == null && order.isReduceOnly() && order.mayRest()) {

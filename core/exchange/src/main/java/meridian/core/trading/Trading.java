@@ -49,7 +49,16 @@ public record Trading(
                 new TimeLimits(state, output.responses().breach),
                 voidCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
-                new Liquidations(state, margin, cancels, massCancels, matching, deleveraging, shortfalls, updates),
+                new Liquidations(
+                        state,
+                        margin,
+                        cancels,
+                        massCancels,
+                        matching,
+                        deleveraging,
+                        shortfalls,
+                        updates,
+                        output.responses()),
                 new AuctionClock(state, counts, output.feed()),
                 new FollowUps(
                         state,

@@ -106,7 +106,7 @@ public final class FixReports {
         }
     }
 
-    boolean coversQuotes() {
+    boolean coversOrdersWithoutResponses() {
         return state.version.active() >= 5;
     }
 

@@ -264,25 +264,32 @@ public final class Responses {
 
     /** The outcome of a mass quote tells of this, but has no report of its own. So it is with the next two. */
     public void quoteEntered(Ticket quote) {
-        if (reportsQuotesTo(quote.session)) {
+        if (hasReportsAlone(quote.session)) {
             fix.accepted(quote);
         }
     }
 
     public void quoteReduced(Ticket quote) {
-        if (reportsQuotesTo(quote.session)) {
+        if (hasReportsAlone(quote.session)) {
             fix.replaced(quote, UNSOLICITED);
         }
     }
 
     public void quoteWithdrawn(Ticket quote) {
-        if (reportsQuotesTo(quote.session)) {
+        if (hasReportsAlone(quote.session)) {
             fix.cancelled(quote, UNSOLICITED, CancelReason.Requested);
         }
     }
 
-    private boolean reportsQuotesTo(Session session) {
-        return session.speaksFix() && fix.coversQuotes();
+    /** Its fills have shown it as partly filled, and an engine would take the rest for open. */
+    public void liquidationOrderEnded(Ticket ticket) {
+        if (ticket.order.filled() > 0 && ticket.order.open() > 0 && hasReportsAlone(ticket.session)) {
+            fix.cancelled(ticket, UNSOLICITED, CancelReason.Unfilled);
+        }
+    }
+
+    private boolean hasReportsAlone(Session session) {
+        return session.speaksFix() && fix.coversOrdersWithoutResponses();
     }
 
     public void protectionTripped(Session session, int fills, long notional) {

@@ -245,7 +245,8 @@ final class Instrument {
         venue.countIf(
                 quantity % lot != 0 || price % tick != 0,
                 released ? Case.RELEASED_OFF_TICK_OR_LOT : Case.REDUCING_BY_FINEST_LOT);
-        if (!order.reduceOnly || order.mayRest()) {
+        boolean closesAll = venue.version >= 5 && released && quantity == order.position.opposite(order.side);
+        if (!order.reduceOnly || (order.mayRest() && !closesAll)) {
             requireAtLeast(down(priceForMinimum, quantity), minNotional, RejectReason.NotionalTooSmall);
         }
         if (!order.reduceOnly) {

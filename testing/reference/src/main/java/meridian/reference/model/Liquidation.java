@@ -159,6 +159,9 @@ final class Liquidation {
         if (cannotWait || noneRemains && !account.isHealthy() && canClose(account, instrument)) {
             Order order = close(account, instrument, names);
             closed = order.filled;
+            if (venue.version >= 5 && closed > 0 && order.open > 0) {
+                outputs.remainderOfLiquidation(order);
+            }
             venue.countIf(closed > 0 && instrument.suspect != 0, Case.LIQUIDATION_WHILE_SUSPECT);
             penalty = penalty(order);
             venue.credit(account, Numbers.MARGIN_ASSET, -penalty);

@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static meridian.reference.model.Numbers.least;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import meridian.protocol.sbe.CancelReason;
@@ -36,6 +37,9 @@ final class Matching {
     /** For a trader's order that has been accepted or replaced. Returns how many meetings it had. */
     int enter(Order order) {
         cancelling.trimBeside(order, CancelReason.ReduceOnly);
+        if (order.instrument.auction != null && mayCrossItsOwn(order)) {
+            return enterBesideItsOwn(order);
+        }
         if (order.instrument.auction != null) {
             rest(order);
             return 0;
@@ -49,6 +53,40 @@ final class Matching {
             cancelling.cancel(order, CancelReason.Unfilled);
         }
         return meetings;
+    }
+
+    private boolean mayCrossItsOwn(Order order) {
+        return venue.version >= 5
+                && order.crossed() != null
+                && (order.instrument.perpetual
+                        ? order.position.open(Numbers.opposite(order.side)) > 0
+                        : order.account.funds(order.gainedAssetId()).holds != 0);
+    }
+
+    /** Section 16. Returns the meetings that it pays for. */
+    private int enterBesideItsOwn(Order order) {
+        List<Order> others = order.account.sessions.stream()
+                .flatMap(session -> session.ordersOn(order.instrument.id))
+                .filter(other -> other != order)
+                .toList();
+        if (others.size() > 10_000) {
+            cancelling.cancel(order, CancelReason.MatchLimit);
+            return 100;
+        }
+        List<Order> crossed = others.stream()
+                .filter(other -> !other.waits() && other.side != order.side && order.crosses(other.price))
+                .sorted(Order.BY_ID)
+                .toList();
+        venue.countIf(!crossed.isEmpty(), Case.OWN_ORDER_CROSSED_IN_AUCTION);
+        if (order.selfTradeRule != SelfTradeRule.CancelIncoming) {
+            cancelling.cancelEach(crossed, CancelReason.SelfTrade);
+        }
+        if (crossed.isEmpty() || order.selfTradeRule == SelfTradeRule.CancelResting) {
+            rest(order);
+        } else {
+            cancelling.cancel(order, CancelReason.SelfTrade);
+        }
+        return others.size() / 100;
     }
 
     /**

@@ -420,6 +420,17 @@ final class Outputs {
                         .balance(order.account.funds(order.instrument.quote.id).balance));
     }
 
+    /** There is no response, but there can be a report. */
+    void remainderOfLiquidation(Order order) {
+        Session session = mainSession(order.account);
+        Order ended = new Order(order.id, order.account, order.instrument, order.side, order.price, 0);
+        ended.filled = order.filled;
+        ended.filledValue = order.filledValue;
+        ended.cancelled = order.open;
+        venue.countIf(session.speaksFix, Case.LIQUIDATION_ENDED_IN_FIX);
+        fix.report(session, ended, FixExecType.Cancelled, false, report -> report.cancelReason(CancelReason.Unfilled));
+    }
+
     void cleared(Order order, Liquidity liquidity, long price, long quantity, Settlement.Money money) {
         Session firm = venue.sessions.get(order.account.clearingSessionId);
         report(
