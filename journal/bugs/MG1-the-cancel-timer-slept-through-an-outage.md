@@ -14,14 +14,16 @@ A new timeline ended deadlines and prices, but left timers running.
 
 ## Fix
 
-From cluster version 5, every timer runs out when a timeline begins.
+Once cluster version 5 is final, the leader says in `TimelineStarted` whether its time rests on a majority of clocks. If it does not, every timer runs out.
+
+The first form of this fix ended the timers at every new timeline. That broke the other half of the promise, by which no order is cancelled sooner.
 
 An order's own expiry still goes by venue time, and so is late by whatever that has missed. Ending those too would cancel every day order at each restart.
 
 ## Test
 
-`AfterAnOutageTest.itsTimerHasRunOutThoughNoVenueTimeHasPassed`, in `core/scenarios`.
+`AfterAnOutageTest.itsTimerRunsOutEarlyOnlyIfTheOutageWasNotMeasured`, in `core/scenarios`, and `IntakeTest.aTimelineSaysWhetherTheClocksHaveFailedToMeasureTheOutage`.
 
 ## Cost
 
-A restart of the whole venue cancels the orders under a timer, even if it was shorter than the timer.
+An outage that the clocks could not measure cancels the orders under a timer, even if it was shorter than the timer.

@@ -50,8 +50,6 @@ class Orders:
         self.books = {number: Book(record, number) for number in BOOKS}
         self.open: dict[int, dict[int, Order]] = defaultdict(dict)
         self.timers: dict[int, int] = {}
-        self.crossings = streams.crossings()
-        self.between_timelines: set[int] = set()
         self.protections: dict[int, Protection] = defaultdict(Protection)
         self.now = 0
         self.doomed: set[tuple[int, int]] = set()
@@ -78,7 +76,6 @@ class Orders:
 
     def on_response(self, response: Message) -> None:
         kind, session, request = response["is"], response["who"], self.streams.request_of(response)
-        self.end_timer_with_timeline(response)
         if request["is"] and kind not in ("Rejected", "OrderCancelled") and self.has_timed_out(session):
             self.expect(not self.open[session], "wrong-timer", "orders outlived their timer until", response)
             del self.timers[session]
@@ -179,17 +176,6 @@ class Orders:
 
     def has_expired(self, order: Order) -> bool:
         return 0 < order.terms.get("expiresAt", 0) < self.now
-
-    def end_timer_with_timeline(self, response: Message) -> None:
-        """A new timeline's connection first carries the rest of the old one, which has ended by the login or by the timer's first cancel."""
-        session = response["who"]
-        if (session, response["sequence"]) in self.crossings:
-            self.crossings.remove((session, response["sequence"]))
-            self.between_timelines.add(session)
-        if session in self.between_timelines and self.timers.get(session) and (response["is"] == "LoggedIn" or response.get("reason") == "TimerExpired"):
-            self.timers[session] = min(self.timers[session], self.now - 1)
-        if response["is"] == "LoggedIn":
-            self.between_timelines.discard(session)
 
     def has_timed_out(self, session: int) -> bool:
         return 0 < self.timers.get(session, 0) < self.now

@@ -19,17 +19,6 @@ class Streams:
             record.expect(entry["number"] == entry["message"]["number"], "gap", entry)
         self.check_outcomes()
 
-    def crossings(self) -> set[tuple[int, int]]:
-        """The session and the record of each first response on a connection of a new timeline."""
-        timelines: dict[int, str] = {}
-        found = set()
-        for entry in self.record.entries["resumed"]:
-            session, timeline = entry["who"], entry["message"]["timeline"]
-            if timelines.get(session, timeline) != timeline and entry["number"] <= len(self.responses[session]):
-                found.add((session, self.responses[session][entry["number"] - 1]["sequence"]))
-            timelines[session] = timeline
-        return found
-
     def merged(self, kind: str) -> dict[int, list[Message]]:
         """Each message gains its session or book as `who`, and the time at which it first came as `at`."""
         streams: dict[int, list[Message]] = defaultdict(list)

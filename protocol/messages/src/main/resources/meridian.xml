@@ -722,6 +722,7 @@
     <field name="cause" id="3" type="TimelineCause"/>
     <field name="clusterId" id="4" type="int64"/>
     <field name="witnesses" id="5" type="NodeIds" sinceVersion="4"/>
+    <field name="unmeasured" id="6" type="Flag" sinceVersion="5"/>
   </sbe:message>
   <!-- From each sequencer and relay. The venue cannot do with fewer nodes of the writer's kind than the quorum. -->
   <sbe:message name="DiskReport" id="73" sinceVersion="3">

@@ -4,6 +4,7 @@ import meridian.core.admin.Administration;
 import meridian.core.state.State;
 import meridian.core.trading.Trading;
 import meridian.core.wire.Input;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 
@@ -36,7 +37,7 @@ final class TimelineChange {
             state.timelines.begin(started.timelineId(), started.causeRaw(), state.venue);
             onTimelineStarted();
             if (started.causeRaw() == TimelineCause.Promoted.value()
-                    && input.holds(TimelineStartedDecoder.BLOCK_LENGTH)) {
+                    && input.holds(TimelineStartedDecoder.unmeasuredEncodingOffset())) {
                 admin.control().onPromotion(started);
                 admin.markets().onPromotion();
             }
@@ -50,7 +51,7 @@ final class TimelineChange {
                 id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
         admin.firms().onTimelineStarted();
-        if (state.version.active() >= 5) {
+        if (input.holds(TimelineStartedDecoder.BLOCK_LENGTH) && started.unmeasured() == Flag.Yes) {
             state.timers.runOutBefore(state.venue.nowNanos());
         }
     }

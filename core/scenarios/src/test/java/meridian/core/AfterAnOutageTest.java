@@ -10,7 +10,9 @@ import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.Channel;
 import meridian.protocol.TimelineName;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.TimelineCause;
+import meridian.protocol.sbe.TimelineStartedEncoder;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,13 +24,20 @@ class AfterAnOutageTest {
     private final Trader bob = exchange.trader(SPOT, 100_000);
 
     @Test
-    void itsTimerHasRunOutThoughNoVenueTimeHasPassed() {
-        alice.buys(1).at(99);
+    void itsTimerRunsOutEarlyOnlyIfTheOutageWasNotMeasured() {
+        alice.buys(2).at(99);
         Maker.of(alice).cancelsAfter(20_000);
 
         send.startTimeline(7, TimelineCause.ColdStart);
         bob.sells(1).at(99);
+        alice.hears("filled #1: 1 at 99 as Maker, 1 open, fee 0");
 
+        send.write(new TimelineStartedEncoder()::wrapAndApplyHeader)
+                .timelineId(8)
+                .cause(TimelineCause.ColdStart)
+                .unmeasured(Flag.Yes);
+        send.service(0);
+        bob.sells(1).at(99);
         alice.hears("cancelled #1: 1 TimerExpired");
     }
 

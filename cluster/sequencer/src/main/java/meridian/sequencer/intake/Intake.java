@@ -205,7 +205,8 @@ public final class Intake implements LinkHandler {
                         finalVersion.getAsInt(),
                         log.timelineToBegin(),
                         venueClock.timeNanos(nowNanos),
-                        venueClock.leadNanos()),
+                        venueClock.leadNanos(),
+                        venueClock.basis() != VenueClock.Basis.AGREEMENT),
                 nowNanos)) {
             termOfNewestTimeline = term;
         }

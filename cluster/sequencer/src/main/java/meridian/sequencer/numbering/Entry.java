@@ -1,6 +1,7 @@
 package meridian.sequencer.numbering;
 
 import meridian.platform.Miniature;
+import meridian.protocol.sbe.TimelineStartedEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,13 +15,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  *
  * The version is the cluster version that the leader knew to be final. It decides the layout, and how the entry is numbered.
- * An entry that begins a timeline has 2 in place of the tick, and a {@link TimelineStart} in place of the batches.
+ * An entry that begins a timeline has 2 in place of the tick, and a {@link TimelineStart} in place of the batches. From version 5 it
+ * has 3 instead if venue time may have missed the outage.
  */
 public final class Entry {
     public static final int HEADER_BYTES = 22;
     public static final int MAX_BYTES = Miniature.size(1 << 20, 4 << 10);
 
     private static final byte BEGINS_TIMELINE = 2;
+    private static final byte BEGINS_UNMEASURED = 3;
     private static final int TICK = 1;
     private static final int TIME = 2;
     private static final int LEAD = 10;
@@ -35,11 +38,13 @@ public final class Entry {
         entry.putLong(LEAD, leadNanos);
     }
 
-    public static byte[] beginning(int version, TimelineStart start, long timeNanos, long leadNanos) {
+    public static byte[] beginning(
+            int version, TimelineStart start, long timeNanos, long leadNanos, boolean unmeasured) {
         TimelineStart body = start.in(version);
         UnsafeBuffer entry = new UnsafeBuffer(new byte[HEADER_BYTES + body.bytes()]);
         putHeader(entry, version, false, timeNanos, leadNanos);
-        entry.putByte(TICK, BEGINS_TIMELINE);
+        boolean saysSo = unmeasured && version >= TimelineStartedEncoder.unmeasuredSinceVersion();
+        entry.putByte(TICK, saysSo ? BEGINS_UNMEASURED : BEGINS_TIMELINE);
         body.encode(entry, HEADER_BYTES);
         seal(entry, entry.capacity());
         return entry.byteArray();
@@ -75,7 +80,11 @@ public final class Entry {
     }
 
     static boolean beginsTimeline(DirectBuffer entry) {
-        return entry.getByte(TICK) == BEGINS_TIMELINE;
+        return entry.getByte(TICK) == BEGINS_TIMELINE || followsUnmeasuredOutage(entry);
+    }
+
+    static boolean followsUnmeasuredOutage(DirectBuffer entry) {
+        return entry.getByte(TICK) == BEGINS_UNMEASURED;
     }
 
     static boolean ticks(DirectBuffer entry) {

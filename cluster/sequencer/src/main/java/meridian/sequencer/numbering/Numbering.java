@@ -68,7 +68,10 @@ public final class Numbering {
         leadNanos = Entry.leadNanos(entry);
         block.begin(sequence + 1, digest);
         if (Entry.beginsTimeline(entry)) {
-            beginTimeline(Entry.version(entry), TimelineStart.decode(entry, Entry.HEADER_BYTES));
+            beginTimeline(
+                    Entry.version(entry),
+                    TimelineStart.decode(entry, Entry.HEADER_BYTES),
+                    Entry.followsUnmeasuredOutage(entry));
         } else {
             applyInputs(entry);
         }
@@ -83,10 +86,10 @@ public final class Numbering {
         return finished;
     }
 
-    private void beginTimeline(int version, TimelineStart proposed) {
+    private void beginTimeline(int version, TimelineStart proposed, boolean unmeasured) {
         TimelineStart start = proposed.after(timelines, sequence);
         timelines = timelines.upTo(sequence);
-        DirectBuffer message = start.message(version, timelines.currentId(), sequence);
+        DirectBuffer message = start.message(version, timelines.currentId(), sequence, unmeasured);
         block.inTimeline(start.timelineId()).add(RecordKind.SERVICE, THE_SEQUENCERS, message, 0, message.capacity());
     }
 

@@ -3,6 +3,7 @@ package meridian.sequencer.numbering;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
@@ -67,14 +68,15 @@ public record TimelineStart(long timelineId, long clusterId, TimelineCause cause
     }
 
     /** The payload of the timeline's first record, in the entry's cluster version, given where its parent ends. */
-    DirectBuffer message(int version, long parentId, long parentLastSequence) {
+    DirectBuffer message(int version, long parentId, long parentLastSequence, boolean unmeasured) {
         UnsafeBuffer message = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + TimelineStartedEncoder.BLOCK_LENGTH]);
         TimelineStartedEncoder started = new TimelineStartedEncoder()
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                 .timelineId(timelineId)
                 .parentId(parentId)
                 .cause(cause(parentId, parentLastSequence))
-                .clusterId(clusterId);
+                .clusterId(clusterId)
+                .unmeasured(unmeasured ? Flag.Yes : Flag.No);
         for (int i = 0; i < witnesses.size(); i++) {
             started.witnesses(i, witnesses.get(i).shortValue());
         }

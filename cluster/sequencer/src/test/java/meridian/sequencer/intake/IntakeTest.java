@@ -19,6 +19,10 @@ import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.protocol.links.IntakeStatusDecoder;
 import meridian.protocol.links.OpenReignEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.TimelineCause;
+import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.version.ClusterVersions;
 import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Numbering;
@@ -36,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real clients and a real intake on one thread, over a log that the test controls. */
 @Timeout(120)
@@ -57,6 +63,7 @@ class IntakeTest implements ReplicatedLog {
     private int committed;
     private boolean refuseNext;
     private boolean diskIsStuck;
+    private TimelineStart timelineToBegin;
 
     @BeforeEach
     void connect(@TempDir Path directory) {
@@ -248,6 +255,27 @@ class IntakeTest implements ReplicatedLog {
         assertThat(numbered).isEqualTo(offered);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 0, No", "5, 1000000000, Yes", "4, 1000000000, NULL_VAL"})
+    void aTimelineSaysWhetherTheClocksHaveFailedToMeasureTheOutage(int version, long apartNanos, Flag unmeasured) {
+        VenueClock clock = new VenueClock(0);
+        clock.onStamped(0, 0, 0);
+        clock.adjust(45_000_000_000L, new long[] {45_000_000_000L + apartNanos}, 3, 0);
+        timelineToBegin = new TimelineStart(7, 99, TimelineCause.ColdStart);
+        log.clear();
+
+        new Intake(this, clock, () -> version, INTERVAL_NANOS).propose(1_000);
+
+        Block first = numbering.apply(new UnsafeBuffer(log.get(0)));
+        assertThat(new TimelineStartedDecoder()
+                        .wrapAndApplyHeader(
+                                first.buffer(),
+                                Block.HEADER_BYTES + Block.RECORD_HEADER_BYTES,
+                                new MessageHeaderDecoder())
+                        .unmeasured())
+                .isEqualTo(unmeasured);
+    }
+
     private void commitAll() {
         while (committed < log.size()) {
             Block block = numbering.apply(new UnsafeBuffer(log.get(committed++)));
@@ -309,6 +337,6 @@ class IntakeTest implements ReplicatedLog {
 
     @Override
     public TimelineStart timelineToBegin() {
-        return null;
+        return timelineToBegin;
     }
 }

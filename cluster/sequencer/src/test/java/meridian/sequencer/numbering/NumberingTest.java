@@ -193,7 +193,8 @@ class NumberingTest {
 
     @Test
     void noNodeCanBeginATimeline() {
-        DirectBuffer forged = new TimelineStart(11, 99, TimelineCause.ColdStart).message(ClusterVersions.FIRST, 0, 0);
+        DirectBuffer forged =
+                new TimelineStart(11, 99, TimelineCause.ColdStart).message(ClusterVersions.FIRST, 0, 0, false);
         Batch batch = batch(1, 1, new Input(SERVICE, 0, 0, 0));
         batch.add(SERVICE, 30, 0, 0, forged, 0, forged.capacity());
 
@@ -206,7 +207,8 @@ class NumberingTest {
                 new TimelineStart(
                         timelineId, 99, recordsGivenUp ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart),
                 0,
-                0)));
+                0,
+                false)));
         assertThat(block.count()).isOne();
         assertThat(block.timelineId()).isEqualTo(timelineId);
         var started = new TimelineStartedDecoder()

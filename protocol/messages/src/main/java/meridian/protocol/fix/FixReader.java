@@ -104,8 +104,7 @@ public final class FixReader {
         }
         if (!isChecksumAt(bodyEnd, Fix.checksum(bytes, start, bodyEnd))) {
             onGarbled.accept("the CheckSum is wrong");
-        } else if (message.index(bodyStart, bodyEnd)
-                && (!message.hasStrayBytes() || message.flag(Tag.POSS_DUP_FLAG))) {
+        } else if (message.index(bodyStart, bodyEnd) && (!message.hasStrayBytes() || message.flag(Tag.POSS_DUP_FLAG))) {
             handler.accept(message);
         } else {
             onGarbled.accept(FIELDS);

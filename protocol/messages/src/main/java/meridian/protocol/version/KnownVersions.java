@@ -165,6 +165,8 @@ public final class KnownVersions {
                     SetInstrumentStatusEncoder.TEMPLATE_ID, SetInstrumentStatusEncoder.expectedStatusEncodingOffset())
             .withFields(AmendAccountEncoder.TEMPLATE_ID, AmendAccountEncoder.unchangedEncodingOffset())
             .withFields(AmendSessionEncoder.TEMPLATE_ID, AmendSessionEncoder.unchangedEncodingOffset())
+            // An outage that venue time has missed.
+            .withFields(TimelineStartedEncoder.TEMPLATE_ID, TimelineStartedEncoder.unmeasuredEncodingOffset())
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 

@@ -6,6 +6,7 @@ import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.DiskReportEncoder;
 import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.FinaliseVersionEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -52,6 +53,7 @@ final class Nodes {
         TimelineStartedEncoder started = tape.start(new TimelineStartedEncoder())
                 .timelineId(timelineId)
                 .parentId(parentId)
+                .unmeasured(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(2)) : Flag.No)
                 .cause(dice.oneIn(4) ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart);
         if (!world.features.isEmpty() && dice.oneIn(4)) {
             started.cause(dice.oneIn(5) ? TimelineCause.Restored : TimelineCause.Promoted);

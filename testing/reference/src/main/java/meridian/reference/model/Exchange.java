@@ -321,10 +321,10 @@ public final class Exchange implements RecordHandler {
             venue.sessions.values().forEach(venue.memory::endRequests);
             prices.onTimelineStarted();
             clearing.onTimelineStarted(started.cause());
-            timers.onTimelineStarted();
+            timers.onTimelineStarted(started.unmeasured());
             if (started.cause() == TimelineCause.Promoted
                     && venue.version >= 4
-                    && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH) {
+                    && payload.blockLength() >= TimelineStartedDecoder.unmeasuredEncodingOffset()) {
                 promote(started);
             }
         }

@@ -43,7 +43,10 @@ final class Layouts {
         appended(SetInstrumentStatusDecoder.TEMPLATE_ID, SetInstrumentStatusDecoder.expectedStatusEncodingOffset());
         appended(AmendAccountDecoder.TEMPLATE_ID, AmendAccountDecoder.unchangedEncodingOffset());
         appended(AmendSessionDecoder.TEMPLATE_ID, AmendSessionDecoder.unchangedEncodingOffset());
-        appended(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.witnessesEncodingOffset());
+        appended(
+                TimelineStartedDecoder.TEMPLATE_ID,
+                TimelineStartedDecoder.witnessesEncodingOffset(),
+                TimelineStartedDecoder.unmeasuredEncodingOffset());
         appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
         appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
         appended(
@@ -83,6 +86,7 @@ final class Layouts {
         return switch (message.sbeTemplateId()) {
             case ClearingLogonDecoder.TEMPLATE_ID -> ClearingLogonDecoder.firstUnseenEncodingOffset();
             case ClearingLogonAnsweredDecoder.TEMPLATE_ID -> ClearingLogonAnsweredDecoder.barEncodingOffset();
+            case TimelineStartedDecoder.TEMPLATE_ID -> TimelineStartedDecoder.unmeasuredEncodingOffset();
             case SetInstrumentStatusDecoder.TEMPLATE_ID -> SetInstrumentStatusDecoder.expectedStatusEncodingOffset();
             case AmendAccountDecoder.TEMPLATE_ID -> AmendAccountDecoder.unchangedEncodingOffset();
             case AmendSessionDecoder.TEMPLATE_ID -> AmendSessionDecoder.unchangedEncodingOffset();

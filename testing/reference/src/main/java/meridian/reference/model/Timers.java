@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import meridian.protocol.sbe.CancelAfterDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
 
 /** Section 15: sessions' timers, and the clearing away of void orders. */
@@ -49,8 +50,8 @@ final class Timers {
         }
     }
 
-    void onTimelineStarted() {
-        if (venue.version >= 5) {
+    void onTimelineStarted(Flag unmeasured) {
+        if (unmeasured == Flag.Yes) {
             List<Session> timed = List.copyOf(running);
             running.clear();
             timed.forEach(session -> session.timerNanos = Math.min(session.timerNanos, venue.nowNanos - 1));
