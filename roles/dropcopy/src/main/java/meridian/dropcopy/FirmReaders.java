@@ -47,6 +47,6 @@ final class FirmReaders {
     private static ReportCount countOf(FirmView firm) {
         return firm == null
                 ? ReportCount.UNKNOWN
-                : new ReportCount(firm.id(), firm.lastReportNumber(), firm.lastNumber());
+                : new ReportCount(firm.id(), firm.lastReportNumber(), firm.lastNumber(), firm.firstLostReport());
     }
 }

@@ -9,14 +9,16 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * @param firmId the firm's first session, whose stream has every report
  * @param lastNumber in that stream
+ * @param firstLostReport unless it is 0, the session that asked has yet to learn that reports from this number on were lost
  */
-public record ReportCount(int firmId, long lastReportNumber, long lastNumber) {
+public record ReportCount(int firmId, long lastReportNumber, long lastNumber, long firstLostReport) {
     public static final int TOPIC = Question.FIRST_OWN_TOPIC + 1;
-    public static final ReportCount UNKNOWN = new ReportCount(0, 0, 0);
+    public static final ReportCount UNKNOWN = new ReportCount(0, 0, 0, 0);
 
     private static final int LAST_REPORT_NUMBER = 8;
     private static final int LAST_NUMBER = 16;
-    private static final int BYTES = 24;
+    private static final int FIRST_LOST_REPORT = 24;
+    private static final int BYTES = 32;
 
     public static DirectBuffer question(int sessionId) {
         UnsafeBuffer body = new UnsafeBuffer(new byte[Integer.BYTES]);
@@ -28,11 +30,12 @@ public record ReportCount(int firmId, long lastReportNumber, long lastNumber) {
         return question.body().getInt(0);
     }
 
-    public static ReportCount decode(DirectBuffer answer, int offset) {
+    /** A replica of release 0.4.0 leaves out the last field, and its front ends ignore it. */
+    public static ReportCount decode(DirectBuffer answer, int offset, int length) {
         return new ReportCount(
                 answer.getInt(offset),
                 answer.getLong(offset + LAST_REPORT_NUMBER),
-                answer.getLong(offset + LAST_NUMBER));
+                answer.getLong(offset + LAST_NUMBER), length < BYTES ? 0 : answer.getLong(offset + FIRST_LOST_REPORT));
     }
 
     public DirectBuffer encode() {
@@ -40,6 +43,7 @@ public record ReportCount(int firmId, long lastReportNumber, long lastNumber) {
         answer.putInt(0, firmId);
         answer.putLong(LAST_REPORT_NUMBER, lastReportNumber);
         answer.putLong(LAST_NUMBER, lastNumber);
+        answer.putLong(FIRST_LOST_REPORT, firstLostReport);
         return answer;
     }
 }

@@ -116,6 +116,23 @@ class ReportRecoveryTest extends DropCopyScene {
     }
 
     @Test
+    void aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere() {
+        venue.startTimeline(0x7700_0000_00ABL << 8, TimelineCause.Restored);
+        venue.indexPrice(1, MID);
+        venue.run(20);
+        venue.trade(10, 11, 1, MID, 1);
+        venue.trade(10, 11, 1, MID, 1);
+        ReportClient recovery = recovery(FIRM);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> fetch(recovery, 4, 4)).hasMessageContaining("only through number 2: void any later ones, and then fetch from 3");
+            assertThat(fetch(recovery, 1, 4)).hasSize(4);
+        }
+        assertThat(fetch(recovery, 3, 3)).hasSize(1);
+        assertThat(fetch(recovery, 4, 4)).isEqualTo(reportsOf(FIRM).subList(3, 4));
+    }
+
+    @Test
     void whatHasExpiredIsRefusedWithTheOldestNumberThatIsLeft() {
         tradeInBursts();
         List<ScriptedVenue.Output> stream = venue.stream(Channel.CLEARING, FIRM);
