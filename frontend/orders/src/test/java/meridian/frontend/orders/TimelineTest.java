@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody resumes across lost history (U3), and no deadline or price outlives its timeline (D28). */
 class TimelineTest {
@@ -200,6 +201,23 @@ class TimelineTest {
         assertThat(second.accepted).isTrue();
         second.request(orderMadeNow(1));
         venue.runMillis(400);
+
+        assertThat(second.last()).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "RC6: it cannot be told from an order that was made during the outage",
+            withExceptions = AssertionError.class)
+    void soIsOneWithAnUnusualDeadline() {
+        BareClient first = resume("", 0);
+        outage(8_000, 0);
+        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
+        UnsafeBuffer order = Messages.order(1);
+        Envelope.setDeadline(order, 0, venue.epochNanos() + 5_000_000_000L);
+
+        second.request(order);
+        venue.runMillis(10);
 
         assertThat(second.last()).isInstanceOf(Response.OrderAccepted.class);
     }
