@@ -35,7 +35,8 @@ public record ReportCount(int firmId, long lastReportNumber, long lastNumber, lo
         return new ReportCount(
                 answer.getInt(offset),
                 answer.getLong(offset + LAST_REPORT_NUMBER),
-                answer.getLong(offset + LAST_NUMBER), length < BYTES ? 0 : answer.getLong(offset + FIRST_LOST_REPORT));
+                answer.getLong(offset + LAST_NUMBER),
+                length < BYTES ? 0 : answer.getLong(offset + FIRST_LOST_REPORT));
     }
 
     public DirectBuffer encode() {

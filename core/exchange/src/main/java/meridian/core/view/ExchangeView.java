@@ -103,7 +103,11 @@ public abstract class ExchangeView {
         }
         ClearingSession row = new ClearingSession(state.clearingSessions);
         int firm = row.find(sessionId) ? row.firm() : sessionId;
-        return new FirmView(firm, row.find(firm) ? row.lastReportNumber() : 0, lastNumber(Channel.CLEARING, firm), state.fixOrigins.firstLostReport(sessionId));
+        return new FirmView(
+                firm,
+                row.find(firm) ? row.lastReportNumber() : 0,
+                lastNumber(Channel.CLEARING, firm),
+                state.fixOrigins.firstLostReport(sessionId));
     }
 
     public final SessionView session(int id) {

@@ -74,8 +74,8 @@ final class FixConnection extends ClientConnection {
             return;
         }
         InboundNumbers inbound = new InboundNumbers(logon.msgSeqNum(), logon.isForOrders());
-            Engine engine = clearing.engine(claim().sessionId());
-            engine.onAdmitted(claim(), verdict);
+        Engine engine = clearing.engine(claim().sessionId());
+        engine.onAdmitted(claim(), verdict);
         if (logon.isForRecovery()) {
             session = new RecoverySession(this, clearing, claim().sessionId(), logon);
         } else {

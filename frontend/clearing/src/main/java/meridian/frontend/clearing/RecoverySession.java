@@ -152,14 +152,17 @@ final class RecoverySession implements FixSession {
         if (range == null) {
             long firstLost = count.firstLostReport();
             if (firstLost != 0 && request.from() > firstLost) {
-                return finish(request.reject(beginAnswer(), "the venue has lost history. It has the firm's earlier reports only through number "
-                        + (firstLost - 1) + ": void any later ones, and then fetch from " + firstLost));
+                return finish(request.reject(
+                        beginAnswer(),
+                        "the venue has lost history. It has the firm's earlier reports only through number "
+                                + (firstLost - 1) + ": void any later ones, and then fetch from " + firstLost));
             }
             if (request.fault(highest) != null) {
                 return finish(request.reject(beginAnswer(), request.fault(highest)));
             }
             if (firstLost != 0 && request.from() == firstLost) {
-                clearing.onToldOfLoss(clearing.engine(sessionId)); // By its own word, the firm has nothing that was lost.
+                clearing.onToldOfLoss(
+                        clearing.engine(sessionId)); // By its own word, the firm has nothing that was lost.
             }
             range = new ReportRange(connection, count, request.first(highest), request.last(highest));
         }

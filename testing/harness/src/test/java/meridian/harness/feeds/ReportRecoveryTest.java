@@ -14,6 +14,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.ClearingStream;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.TimelineCause;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,7 +126,8 @@ class ReportRecoveryTest extends DropCopyScene {
         ReportClient recovery = recovery(FIRM);
 
         for (int attempt = 0; attempt < 2; attempt++) {
-            assertThatThrownBy(() -> fetch(recovery, 4, 4)).hasMessageContaining("only through number 2: void any later ones, and then fetch from 3");
+            assertThatThrownBy(() -> fetch(recovery, 4, 4))
+                    .hasMessageContaining("only through number 2: void any later ones, and then fetch from 3");
             assertThat(fetch(recovery, 1, 4)).hasSize(4);
         }
         assertThat(fetch(recovery, 3, 3)).hasSize(1);
