@@ -17,6 +17,8 @@ An override, a start on copies and `meridian restore` reused terms in the same w
 
 All four now go on in a term that follows from the history and lies beyond every log of it (`Position.beyond`). The checkpoints of a put-back and a restore leap in index too. An old disk then catches up like any member that has been away. See [700](../700-an-old-history-never-wins.md).
 
+A first version hung a venue of one sequencer, because a candidate learnt the new term only from its peers' refusals. A leader now moves to that term by itself (`TimelineTest.aLoneSequencerGoesOnFromACopy`).
+
 By reading, an override could also take its floor from a removed sequencer's log, which no leader can bring. It now refuses and says so (`BestLogTest`).
 
 ## Test

@@ -1,6 +1,6 @@
 # X19: A relay's abandoned records held up a start
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a build beside other work ([681](../681-a-build-beside-other-work.md)).
 
@@ -23,10 +23,11 @@ A member is ready only once it is in the timeline. Relays are judged by the newe
 
 Judging by the logged timelines was rejected: a start that was never committed would hide a real loss.
 A relay in a timeline that the sequencers never knew still needs an operator, since its branch could as well be the venue's. Times cannot decide, because venue time may run on from an old copy.
+That wait loses nothing. To end it, the sequencers would have to record which relays an operator went without, and forget each once it has joined their history. That was not built.
 
 ## Test
 
-`TimelineTest.aMemberThatHasOnlyLoggedTheRestoreTakesItsPeersWordForIt` shows the second cause. `oneThatIsInATimelineWhichTheyNeverKnewWaitsForAnOperator` shows the first's symptom, and no test forces its race.
+`TimelineTest.aMemberThatHasOnlyLoggedTheRestoreTakesItsPeersWordForIt` shows the second cause. `norDoesOneThatIsInATimelineWhichTheCopiesNeverKnew` shows the first, and is expected to fail.
 The test that failed now makes sure that its copies are of the present timeline, and names the stopped relay at the restore.
 
 ## Cost

@@ -26,6 +26,7 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When timelines begin, and what becomes of the disks of a branch that was given up. */
 @Timeout(180)
@@ -102,6 +103,23 @@ class TimelineTest {
     }
 
     @Test
+    void aLoneSequencerGoesOnFromACopy() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 1)) {
+            cluster.trade(100);
+            Path copy = cluster.copyDisk("sequencer-1");
+            long term = cluster.gauge("sequencer-1", "term");
+            cluster.crash("sequencer-1");
+            cluster.restoreDisk("sequencer-1", copy);
+
+            cluster.start("sequencer-1");
+            cluster.trade(100);
+
+            assertThat(cluster.gauge("sequencer-1", "term")).isGreaterThan(term);
+            assertThat(stopAndListCauses(cluster)).containsExactly(Founded, Restored);
+        }
+    }
+
+    @Test
     void oneFounderIsEnough() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             MEMBERS.forEach(cluster::crash);
@@ -162,9 +180,11 @@ class TimelineTest {
         }
     }
 
-    /** Each branch has a timeline that the other lacks, so the relay's could as well be the venue's. */
     @Test
-    void oneThatIsInATimelineWhichTheyNeverKnewWaitsForAnOperator() throws Exception {
+    @ExpectedToFail(
+            value = "X19: nothing records that the relay's branch was given up",
+            withExceptions = AssertionError.class)
+    void norDoesOneThatIsInATimelineWhichTheCopiesNeverKnew() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             Map<String, Path> backup = backUp(cluster);
             MEMBERS.forEach(cluster::crash);
@@ -174,11 +194,12 @@ class TimelineTest {
 
             try (LiveNode relay = cluster.startRelay("relay-1")) {
                 cluster.startAll(MEMBERS);
-                for (String member : MEMBERS) {
-                    cluster.await(
-                            "it to ask", () -> cluster.whyNotReady(member).contains("an operator: a relay holds"));
-                }
-                assertThat(relay.admin().status()).containsEntry("stream_abandoned", 0L);
+                cluster.await(
+                        "a verdict",
+                        () -> !cluster.leaders().isEmpty()
+                                || cluster.whyNotReady("sequencer-1").contains("an operator: a relay holds"));
+                assertThat(relay.haltReason()).isNotDone();
+                assertThat(cluster.leaders()).isNotEmpty();
             }
         }
     }

@@ -229,6 +229,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             long term = open.term();
             if (open.leads() && lane.isIdle() && replication.isCutOff(open.membership())) {
                 lane.add(() -> open.stepDown(term), () -> {});
+            } else if (open.leads() && lane.isIdle() && term < guard.floorTerm()) {
+                // A lone voter has no peer whose refusal would tell it the term.
+                lane.add(() -> open.leapTo(guard.floorTerm()), () -> {});
             }
         }
         settledLives.follow();

@@ -263,6 +263,15 @@ public final class RatisServer implements AutoCloseable {
         }
     }
 
+    /** Becomes a follower in that term, unless it has got there already. */
+    void leapTo(long term) {
+        synchronized (division) {
+            if (term() < term) {
+                RatisInternals.follow(division, term, "a recovery goes on in a later term");
+            }
+        }
+    }
+
     /** For a leader that no majority answers. */
     void stepDown(long term) {
         synchronized (division) {
