@@ -1,6 +1,6 @@
 # TO5: `resume --all` opened a book that had just been halted
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the second outside test of the operator's tools.
 
@@ -15,6 +15,8 @@ Each command read the state, and later sent a request that rested on it with no 
 ## Fix
 
 `set-limits` sends 0 for what stays. From cluster version 5, `resume --all` names the status that it expects, and the two amendments name the terms that stay. On a venue with an earlier version those three commands still send their old requests.
+
+One case is left. A ceiling can be so high that the largest quantity must fall. `set-limits --max-price` works that quantity out from what it has read, and sends it, which undoes a lower one that another operator has set meanwhile. The command prints the result. A fix needs a `SetLimits` that can only lower a limit.
 
 ## Test
 
