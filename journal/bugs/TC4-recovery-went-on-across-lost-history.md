@@ -20,7 +20,7 @@ A request names no timeline, so the notice belongs to the session and not to a p
 
 ## Test
 
-`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere`, which failed before.
+`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere`, which failed before. The finder's script now stops earlier, since its trader is told of the loss too. With that trader logging on again, the firm got the rejection on real processes.
 
 ## Cost
 

@@ -25,7 +25,7 @@ public final class Mending implements AutoCloseable {
     private long number;
     private long firstChecked;
 
-    /** @param reading from {@code Database.connectToRead}, in the transaction that has read the progress */
+    /** @param reading from {@code Database.connectToRead}. It may see later records than the progress has */
     public Mending(Database database, Sql reading, Progress progress) throws SQLException {
         this.database = database;
         this.reading = reading;

@@ -22,6 +22,8 @@ public final class MendCommand extends DatabaseCommand {
         try (Sql sql = database.connectToRead();
                 Past past = new Past(cluster)) {
             Progress progress = readLatest(sql, cluster).progress();
+            sql.commit();
+            database.migrate(); // The role may still run an earlier release.
             long head = past.head();
             if (head < progress.sequence()) {
                 throw new OperatorException("no relay that answers has the database's last record");
