@@ -42,6 +42,12 @@ final class FollowedAccounts {
     private static final long NANOS_PER_ITEM = MICROSECONDS.toNanos(1);
     private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
+    /** Answers with more responses take turns, since they share a link with everybody's responses, and a link that overflows is closed. */
+    private static final int LARGE_ANSWER = 256;
+
+    /** That is about 20 MB a second. */
+    private static final long NANOS_PER_LARGE_ITEM = MICROSECONDS.toNanos(4);
+
     private static final class Asked {
         final Question question;
         final LoginClaim claim;
@@ -65,6 +71,9 @@ final class FollowedAccounts {
     private final Allowance allowance;
     private final Queue<Asked> line = new ArrayDeque<>();
 
+    private final Allowance largeAnswers;
+    private final Queue<Asked> awaitingRoom = new ArrayDeque<>();
+
     /** Each that has ever waited, which is about the order in which they fall due. */
     private final Queue<Asked> timers = new ArrayDeque<>();
 
@@ -74,6 +83,7 @@ final class FollowedAccounts {
         this.replica = replica;
         this.frontEnds = frontEnds;
         allowance = new Allowance(BURST_NANOS, nowNanos());
+        largeAnswers = new Allowance(BURST_NANOS, nowNanos());
     }
 
     void onQuestion(Question question) {
@@ -89,6 +99,9 @@ final class FollowedAccounts {
     int poll(long nowNanos) {
         while (!timers.isEmpty() && nowNanos - timers.element().dueNanos >= 0) {
             wake(timers.remove());
+        }
+        if (!awaitingRoom.isEmpty() && largeAnswers.isLeft(nowNanos)) {
+            line.add(awaitingRoom.remove());
         }
         int work = 0;
         for (; !line.isEmpty() && allowance.isLeft(nowNanos); work++) {
@@ -124,13 +137,31 @@ final class FollowedAccounts {
             AccountResponses.refusal(AccountResponses.NO_ACCESS).answer(asked.question);
         } else if (asked.claim.firstResponse() > found.responses() && nowNanos() - asked.dueNanos < 0) {
             await(asked, found.sessionIds());
-        } else {
+        } else if (takeRoom(countFrom(asked.claim.firstResponse(), found))) {
             read(asked.claim.firstResponse(), found).answer(asked.question);
+        } else {
+            awaitingRoom.add(asked);
         }
     }
 
+    /** An answer's size is known only here, when all of an account's followers may have left the line already. */
+    private boolean takeRoom(long responses) {
+        if (responses <= LARGE_ANSWER || responses > MOST_RESPONSES) {
+            return true;
+        }
+        if (!largeAnswers.isLeft(nowNanos())) {
+            return false;
+        }
+        largeAnswers.spend(responses * NANOS_PER_LARGE_ITEM, nowNanos());
+        return true;
+    }
+
+    private static long countFrom(long first, Found found) {
+        return first <= 0 ? 0 : found.responses() + 1 - first;
+    }
+
     private AccountResponses read(long first, Found found) {
-        long count = first <= 0 ? 0 : found.responses() + 1 - first;
+        long count = countFrom(first, found);
         Packets packets = new Packets(256);
         if (count >= 0) { // Otherwise this replica has yet to reach what another has answered.
             if (count > MOST_RESPONSES || !copyNewest(found.sessionIds(), (int) count, packets)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.client.AccountFollower;
 import meridian.client.Response;
 import meridian.platform.net.ClientNetwork;
@@ -121,6 +122,41 @@ class FollowingTest {
 
         assertThat(reader.heard).isEmpty();
         assertThat(reader.failure).contains("too old");
+    }
+
+    /** All at once, their answers would overflow the link that carries everybody's responses. */
+    @Test
+    void followersThatAreFarBehindCatchUpInTurn() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        List<Reader> readers = Stream.generate(() -> new Reader(BOB, SteppedVenue.PASSWORD))
+                .limit(16)
+                .toList();
+        for (Reader reader : readers) {
+            reader.client.moveOn("it is about to stall");
+            reader.stalled = true;
+        }
+        for (int count = 1; count <= 10_000; count++) {
+            alice.send(Messages.immediateOrder(0));
+            if (count % 100 == 0) {
+                venue.runMillis(5);
+            }
+        }
+        venue.runMillis(500);
+        readers.forEach(reader -> reader.stalled = false);
+
+        List<Long> answeredInEachStep = new ArrayList<>();
+        for (long step = 0, answered = 0; step < 300; step++) {
+            venue.runMillis(10);
+            long before = answered;
+            answered =
+                    readers.stream().filter(reader -> !reader.heard.isEmpty()).count();
+            answeredInEachStep.add(answered - before);
+        }
+
+        assertThat(answeredInEachStep).allMatch(count -> count <= 6);
+        assertThat(readers)
+                .extracting(reader -> reader.of(ALICE).equals(alice.responses.subList(1, alice.responses.size())))
+                .containsOnly(true);
     }
 
     @Test
