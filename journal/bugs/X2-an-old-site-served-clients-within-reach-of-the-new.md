@@ -21,6 +21,7 @@ A lease from the other site would have covered open connections too, but then a 
 ## Test
 
 `SiteWatchTest`, `SupersededFrontEndTest`, and the outsider's `promotion` and `promotion-2`, which again open the old site to both at once.
+`promotion-2` has not passed yet. In three runs on four processors, where it needs twelve, no trader had heard of a lost record, so they proved little. The old front ends halted 1.2 s before their sequencers did.
 
 ## Cost
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Interruptions, and lost, old or damaged disks. Each test has a copy of one cluster that the old release ran until it was killed. */
 class MigrationFaultsTest {
@@ -253,6 +254,27 @@ class MigrationFaultsTest {
         Shell.succeed(venue, "migrate --undo --lose-new-records");
 
         assertThat(contents()).containsAllEntriesOf(before);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X7: the old release cannot read what the new one has recorded",
+            withExceptions = AssertionError.class)
+    void goingBackKeepsWhatTheNewReleaseHasConfirmed() throws IOException {
+        venue = home.resolve("own");
+        try (OldCluster old = new OldCluster(venue)) {
+            old.run("up --base-port 0");
+            old.run("down");
+            Shell.succeed(venue, "migrate --old-release " + release);
+            Shell.succeed(venue, "up");
+            Shell.succeed(venue, "halt BTC-USD");
+            Shell.succeed(venue, "down");
+            Shell.succeed(venue, "migrate --undo --lose-new-records");
+
+            old.run("up");
+
+            assertThat(old.runOncePriced("order buy 0.01 BTC-USD")).doesNotContainIgnoringCase("filled");
+        }
     }
 
     @Test

@@ -16,6 +16,7 @@ import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows docs/runbooks/poisoned-record.md on real processes. */
 class PoisonedRecordTest {
@@ -126,6 +128,27 @@ class PoisonedRecordTest {
 
         restart(cluster.config().replicas(), faulty);
         assertThat(reject(awaitHaltAfter(0))).contains("nothing was done", "been certified");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X24: a witness that died before its first throw cannot show that it never attested the record",
+            withExceptions = AssertionError.class)
+    void aRecordCanBeRejectedAlthoughMostWitnessesDiedBeforeTheyReachedIt() {
+        List<NodeConfig> witnesses = cluster.config().nodes(NodeRole.MATCHING);
+        try (TraderClient alice = cluster.venue().as(ExampleVenue.ALICE).trader(response -> {})) {
+            Venue.outcome(alice.massCancel(0));
+            witnesses.subList(0, 2).forEach(node -> cluster.process(node.name()).pause());
+            var unused = alice.place(FATAL);
+            Await.until(
+                    "the third to halt",
+                    PATIENCE,
+                    () -> Await.unless(
+                            cluster.cluster().status(witnesses.get(2)).number("halted_at") > 0, "it has not"));
+            restart(witnesses.subList(0, 2), faulty);
+
+            assertThat(reject(awaitHaltAfter(0))).contains("is rejected");
+        }
     }
 
     private long awaitHaltAfter(long sequence) {

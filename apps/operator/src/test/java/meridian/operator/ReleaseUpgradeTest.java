@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two releases with different cluster versions, under clients of release 0.2.0. testing/upgrade/run sets the properties. */
 class ReleaseUpgradeTest {
@@ -112,6 +113,32 @@ class ReleaseUpgradeTest {
         }
         expectAgreement();
         expectNoDispute();
+    }
+
+    @Test
+    @Timeout(600)
+    @ExpectedToFail(
+            value = "X27: links refuse an old binary only once the version is final",
+            withExceptions = AssertionError.class)
+    void anOldRelayThatStartsAfterTheActivationStops(@TempDir Path directory) throws IOException {
+        start(directory, lastRelease());
+        restartAllOn(newer);
+        Await.until("the activation", PATIENCE, () -> Await.unless(activate().status() == 0, "it is refused"));
+        NodeConfig relay = cluster.cluster().node("relay-1");
+
+        cluster.process(relay.name()).stop();
+        cluster.start(relay.name(), older);
+
+        Await.until(
+                "it to stop or serve",
+                PATIENCE,
+                () -> Await.unless(
+                        !cluster.process(relay.name()).isAlive()
+                                || cluster.cluster().status(relay).ready(),
+                        "it does neither"));
+        assertThat(cluster.process(relay.name()).isAlive())
+                .as("the old relay runs")
+                .isFalse();
     }
 
     private void expectNoDispute() throws IOException {

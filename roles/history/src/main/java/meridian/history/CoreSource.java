@@ -55,7 +55,10 @@ final class CoreSource {
 
     private static Core require(SavedState state, long oldestRecord, long latest) {
         if (state.sequence() + 1 < oldestRecord || state.sequence() > latest) {
-            throw new HistoryException("no replica that answers has a snapshot to start from");
+            throw new HistoryException("no replica that answers has a snapshot to start from"
+                    + (state.sequence() > latest
+                            ? ", or this build lacks its rules and the newer one must first pass the rollback"
+                            : ""));
         }
         return state.core();
     }

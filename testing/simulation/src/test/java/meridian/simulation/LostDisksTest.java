@@ -296,6 +296,26 @@ class LostDisksTest {
         assertThat(venue.trace.events()).contains("snapshot_uncertified");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "R20: each survivor asks the other before either has acted",
+            withExceptions = AssertionError.class)
+    void ofTwoStatesThatAreAcceptedAtOnceOneIsRefused() {
+        openAndDropHistory(1, Layout.COMPACT);
+        List<Machine> survivors = machines(NodeRole.RISK);
+        survivors.forEach(each -> Disks.wipe(each.config().directory().resolve("snapshots")));
+        replace(machine -> machine.config().isReplica() && !survivors.contains(machine));
+        runFor(15);
+        survivors.forEach(this::awaitCallForAnOperator);
+
+        survivors.forEach(each -> each.admin().begin("accept-state", REASON));
+        runFor(1);
+
+        assertThat(venue.trace.story())
+                .filteredOn(line -> line.contains("snapshot_uncertified"))
+                .hasSize(1);
+    }
+
     /** The operator may take a while, and until then there is no other copy. */
     @ParameterizedTest
     @MethodSource("seeds")

@@ -1,13 +1,16 @@
 package meridian.operator.upgrade;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -205,15 +208,38 @@ public record Maintenance(Cluster cluster, Duration patience) {
 
     public long takeSnapshot(Consumer<String> notices) {
         long after = requestSnapshot();
+        Set<NodeConfig> asked = new HashSet<>();
         Await.until(
                 "a snapshot",
                 patience,
                 notices,
-                () -> Await.unless(newestSnapshot() > after, "no snapshotter has written one")
-                        .map(why -> why
-                                + NodeStatus.troubles(
-                                        cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER)))));
+                () -> newestSnapshot() > after
+                        ? Optional.empty()
+                        : Optional.of("no snapshotter has written one" + askAnotherIfOneHasFailed(after, asked)));
         return newestSnapshot();
+    }
+
+    /** Snapshotters that take turns leave a marker to whoever asked for it. Returns their troubles. */
+    private String askAnotherIfOneHasFailed(long after, Set<NodeConfig> asked) {
+        List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
+        List<NodeStatus> failed = snapshotters.stream()
+                .filter(status -> status.number("snapshot_failed_at") > after)
+                .toList();
+        if (asked.size() < failed.size()) {
+            snapshotters.stream()
+                    .filter(status -> status.ready() && !failed.contains(status) && !asked.contains(status.node()))
+                    .filter(status ->
+                            failed.stream().allMatch(other -> other.number("snapshot_failed_at") < status.sequence()))
+                    .findFirst()
+                    .ifPresent(next -> {
+                        asked.add(next.node());
+                        cluster.action(next.node(), "snapshot", Map.of());
+                    });
+        }
+        return NodeStatus.troubles(snapshotters)
+                + failed.stream()
+                        .map(status -> "; " + status.name() + " could not save it, and its log says why")
+                        .collect(Collectors.joining());
     }
 
     /** A history node starts from a snapshot that its database has reached, which may therefore be an older one than replicas start from. */

@@ -15,6 +15,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
 import meridian.platform.NodeConfig;
@@ -65,7 +66,7 @@ public final class RollingUpgrade {
         maintenance.safety().whyNoNodeCouldRun(target.newestClusterVersion()).ifPresent(why -> {
             throw new OperatorException("nothing was stopped: " + why);
         });
-        if (plan.stream().anyMatch(NodeConfig::isReplica)) {
+        if (plan.stream().anyMatch(node -> node.isReplica() || node.has(NodeRole.HISTORY))) {
             maintenance.safety().whyNoReplicaCouldRun(target.newestRules()).ifPresent(why -> {
                 throw new OperatorException("nothing was stopped: " + why);
             });
@@ -116,8 +117,26 @@ public final class RollingUpgrade {
             maintenance.takeSnapshot();
         }
         if (lastSwitch > 0) {
+            cluster.config().nodes(NodeRole.HISTORY).forEach(this::catchUpOnItsNewerBuild);
             maintenance.awaitHistoryThrough(maintenance.newestSnapshot());
         }
+    }
+
+    /** The target cannot execute what a history node has missed from before a rollback. */
+    private void catchUpOnItsNewerBuild(NodeConfig history) {
+        LocalProcess process = local.process(history.name());
+        process.launch()
+                .map(Launch::distribution)
+                .filter(own -> own.newestRules() > target.newestRules()
+                        || own.newestClusterVersion() > target.newestClusterVersion())
+                .ifPresent(own -> {
+                    if (!process.isAlive()) {
+                        progress.accept(
+                                "Starting " + history.name() + ", which must pass the last switch on its newer build");
+                        local.start(history.name(), own);
+                    }
+                    local.awaitReady(List.of(history), PATIENCE);
+                });
     }
 
     /** Returns how many it restarted. One that has the build already, and merely was not ready, is only awaited. */

@@ -32,6 +32,7 @@ public final class SnapshotWriter {
     private int cores;
 
     private volatile long published;
+    private volatile long failedAt;
     private volatile long stoppedMillis;
 
     public SnapshotWriter(Node node, SnapshotStore store, SnapshotSources sources) {
@@ -40,6 +41,7 @@ public final class SnapshotWriter {
         this.sources = sources;
         node.admin()
                 .gauge("snapshot_stop_ms", "How long the core stood still for its last snapshot", () -> stoppedMillis);
+        node.admin().fact("snapshot_failed_at", () -> failedAt);
     }
 
     /**
@@ -59,9 +61,14 @@ public final class SnapshotWriter {
         try {
             return Optional.of(core.get());
         } catch (OutOfMemoryError e) {
-            node.admin().event("snapshot_failed", sequence, e.toString());
+            onFailure(sequence, e.toString());
             return Optional.empty();
         }
+    }
+
+    private void onFailure(long sequence, String cause) {
+        failedAt = sequence;
+        node.admin().event("snapshot_failed", sequence, cause);
     }
 
     public CopyMemory memory() {
@@ -86,11 +93,7 @@ public final class SnapshotWriter {
                     writing = false;
                     if (failure != null) {
                         // A snapshot can be made again, so a full disk is no reason to stop following.
-                        node.admin()
-                                .event(
-                                        "snapshot_failed",
-                                        sequence,
-                                        failure.getCause().getMessage());
+                        onFailure(sequence, failure.getCause().getMessage());
                     } else if (core != cores) {
                         discard(new Draft(sequence, file));
                     } else {
@@ -153,11 +156,7 @@ public final class SnapshotWriter {
                                         draft.sequence(),
                                         "saved and certified; the core stood still for " + stoppedMillis + " ms");
                     } else {
-                        node.admin()
-                                .event(
-                                        "snapshot_failed",
-                                        draft.sequence(),
-                                        failure.getCause().toString());
+                        onFailure(draft.sequence(), failure.getCause().toString());
                         discard(draft);
                     }
                 });
