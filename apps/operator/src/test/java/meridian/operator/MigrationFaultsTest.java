@@ -257,6 +257,18 @@ class MigrationFaultsTest {
     }
 
     @Test
+    void goingBackIsRefusedIfTheOldClusterFileWouldMissADirectoryThatHasMoved() throws IOException {
+        migrate();
+        Path file = venue.resolve("cluster.toml");
+        Files.move(venue.resolve("risk-1"), venue.resolve("elsewhere"));
+        Files.writeString(file, Files.readString(file).replaceAll("(directory *= *\"[^\"]*)risk-1", "$1elsewhere"));
+        Map<Path, Integer> before = contents();
+
+        assertThat(Shell.on(venue, "migrate --undo").output()).contains("risk-1 has moved", "cluster.toml.format-6");
+        assertThat(contents()).isEqualTo(before);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "X7: the old release cannot read what the new one has recorded",
             withExceptions = AssertionError.class)
