@@ -2,11 +2,14 @@ package meridian.backup;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import meridian.backup.place.Place;
 
 /**
@@ -17,7 +20,11 @@ import meridian.backup.place.Place;
 final class Forks {
     private record Link(long firstSequence, long previousDigest, long digest, long timelineId, long timeNanos) {}
 
+    /** A branch that has gone on for longer may be the venue, and the other a restored copy. Only a promotion outranks it. */
+    private static final int MOST_LATE_PARTS = 2;
+
     private final Place place;
+    private final Set<Long> promotedAfter = new HashSet<>();
     private final List<Names.Part> touching = new ArrayList<>();
 
     /** The blocks of some of those, by the digest that each follows. */
@@ -36,6 +43,11 @@ final class Forks {
         for (Names.Part part : parts) {
             forks.judge(part);
         }
+        List<Long> branches = List.copyOf(forks.abandoned.values());
+        forks.abandoned
+                .values()
+                .removeIf(after -> !forks.promotedAfter.contains(after)
+                        && Collections.frequency(branches, after) > MOST_LATE_PARTS);
         return forks.abandoned;
     }
 
@@ -73,7 +85,11 @@ final class Forks {
                 Comparator<Link> rank = Comparator.comparing((Link next) -> next.timelineId != parent)
                         .thenComparing(next -> next.timelineId < 0) // As a promotion's is.
                         .thenComparingLong(Link::timeNanos);
-                abandoned.put(rank.compare(link, rival) < 0 ? one : other, link.firstSequence - 1);
+                Link winner = rank.compare(link, rival) < 0 ? rival : link;
+                abandoned.put(winner.equals(rival) ? one : other, link.firstSequence - 1);
+                if (winner.timelineId < 0) {
+                    promotedAfter.add(link.firstSequence - 1);
+                }
             }
         }
     }

@@ -122,7 +122,12 @@ final class NodeFiles implements AutoCloseable {
         }
         staging.close();
         for (NodeConfig node : nodes) {
-            SharedDisk.forceTree(node.directory());
+            for (Path written : contentsOf(node.directory())) {
+                if (!written.equals(mark(node))) { // Closing any descriptor of the mark would release its lock.
+                    SharedDisk.forceTree(written);
+                }
+            }
+            SharedDisk.forceDirectory(node.directory());
         }
         for (NodeConfig node : nodes) {
             Files.delete(mark(node));

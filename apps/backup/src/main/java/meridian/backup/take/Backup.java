@@ -88,7 +88,7 @@ public final class Backup {
         files.copyNewestSnapshot();
         if (!head.isCertain()) {
             throw new IOException("it has all that the relays have, up to record " + progress.sequence()
-                    + ", and can be restored. But " + NO_MAJORITY);
+                    + ", and can be restored, but may lack older responses and reports. Also, " + NO_MAJORITY);
         }
         files.copyOutput();
         return progress.save();
