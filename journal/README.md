@@ -402,6 +402,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [720](720-mending-the-history.md) Mending the history in place
 - [740](740-keeping-tags-for-a-stalled-client.md) Keeping tags for a client that has stalled
 - [741](741-one-rule-for-lost-history.md) One rule for telling clients of lost history
+- [730](730-web-parameters-and-outcomes.md) The web API's parameters and outcomes
+- [731](731-telling-a-web-key-of-a-loss.md) Telling a web key of a loss
 
 ## Bugs
 
@@ -409,6 +411,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Open
 
+- [BB5](bugs/BB5-a-backup-without-a-majority-has-no-responses.md) A backup taken without a majority has no responses
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -418,12 +421,14 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
+- [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order gets `DeadlinePassed` before its deadline
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [X10](bugs/X10-a-nodes-message-is-numbered-twice.md) A node's own message can be numbered twice after a put-back
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
 - [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
+- [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
 - [X18](bugs/X18-misleading-diagnostics.md) Some diagnostics mislead while disks are stalled or full
 - [X20](bugs/X20-a-damaged-archive-disconnects-readers.md) A damaged archive beside a fenced snapshotter disconnects readers
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
@@ -434,6 +439,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X27](bugs/X27-an-old-node-can-start-after-an-activation.md) An old sequencer, relay or front end can start after an activation
 - [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
+- [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
 - [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
 - [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
@@ -446,30 +452,51 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Partly fixed
 
+- [BB4](bugs/BB4-a-copys-records-displaced-the-venues.md) A restored copy's records displaced the venue's in a backup
+- [BK7](bugs/BK7-keys-were-not-told-of-an-old-restore.md) Web keys were not told of lost history after an old backup was restored
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
+- [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
+- [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
+- [LB3](bugs/LB3-followers-disconnected-everybody.md) One account's followers disconnected everybody at their front end
+- [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
+- [MG1](bugs/MG1-the-cancel-timer-slept-through-an-outage.md) The cancel timer slept through an outage
 - [MG3](bugs/MG3-deleveraging-passed-over-the-first-in-line.md) Deleveraging passed over the account that was first in line
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
+- [R20](bugs/R20-three-gaps-in-starting-from-snapshots.md) Three gaps in how a replica starts from a snapshot
+- [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
+- [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
+- [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
+- [TO5](bugs/TO5-overlapping-commands-undid-each-other.md) `resume --all` opened a book that had just been halted
+- [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X4](bugs/X4-damage-on-every-holder.md) Damage that passes for a torn tail on every holder loses an order
 - [X5](bugs/X5-a-raft-log-was-taken-on-trust.md) A Raft log without its own files was taken on trust
+- [X19](bugs/X19-given-up-records-held-up-a-start.md) A relay's abandoned records held up a start
 - [X35](bugs/X35-a-parents-block-left-its-sub-accounts-free.md) A parent's block left its sub-accounts free
 
 ### Fixed
 
+- [AC1](bugs/AC1-a-revoked-key-passed-auth.md) A revoked key kept its connection for orders, and passed `auth`
 - [AC2](bugs/AC2-passwords-went-to-a-revoked-key.md) Nodes and commands sent passwords to a front end's revoked key
+- [AC3](bugs/AC3-pings-ended-the-web-server.md) One WebSocket with no key ended the web server
 - [AC4](bugs/AC4-an-old-password-took-a-fix-session.md) A password that had been changed still took a FIX session
+- [AC5](bugs/AC5-a-revoked-key-read-later-fills.md) A revoked key read fills from after its revocation
+- [BB1](bugs/BB1-two-drains-beside-a-short-disk.md) Two drains beside one short disk cancelled every order
+- [BB2](bugs/BB2-an-undo-passed-over-moved-directories.md) `migrate --undo` passed over directories that had moved, and reported success
+- [BB3](bugs/BB3-a-restore-dropped-its-lock-early.md) A restore dropped its lock before it had finished
+- [BC3](bugs/BC3-the-advice-for-a-long-reference-paid-twice.md) The advice for a long reference paid twice
 - [BK1](bugs/BK1-a-backup-had-a-hole-after-a-remount.md) A continuous backup had a lasting hole after its volume was remounted
 - [BK2](bugs/BK2-a-site-lost-in-a-move-could-not-be-taken-over.md) A site that was lost during a move could not be taken over
 - [BK3](bugs/BK3-a-ready-standby-sequencer-refused-promotion.md) A standby sequencer was ready, and yet refused a promotion
@@ -484,6 +511,10 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [BK13](bugs/BK13-a-backup-stored-an-abandoned-snapshot.md) A backup stored a snapshot of an abandoned timeline
 - [BK14](bugs/BK14-two-restores-called-the-backup-damaged.md) Two restores at once called a sound backup damaged
 - [BK15](bugs/BK15-an-upload-had-no-deadline.md) An upload to an object store had no deadline
+- [BS1](bugs/BS1-admitting-a-sequencer-cancelled-every-order.md) Admitting a sequencer while one disk was full cancelled every order
+- [BS2](bugs/BS2-stopping-a-relay-deleted-unwritten-records.md) Stopping a relay whose disk hung deleted the records that it had not written
+- [BS3](bugs/BS3-a-partial-cut-with-one-of-five-down.md) With one of five sequencers down, a partly cut-off leader answered nobody
+- [BS4](bugs/BS4-two-slewed-clocks-stepped-venue-time.md) Two slewed clocks of five stepped venue time
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [C6](bugs/C6-a-late-load-passed.md) A run could pass with waits of over 2 s, if the load had sent those requests late
 - [C9](bugs/C9-the-archive-lost-output-before-a-marker.md) The archive lost the output just before each snapshot marker
@@ -532,7 +563,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [D35](bugs/D35-a-fetch-waited-for-a-write-that-never-came.md) A sequencer that fetched its stream could wait for ever
 - [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
 - [F2](bugs/F2-fix-numbers-passed-2-to-the-31.md) A firm's FIX numbers passed 2^31, and a stock engine got no report ever again
-- [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F4](bugs/F4-refused-logons-skipped-reports.md) Each refused Logon made QuickFIX for C++ skip one report
 - [F6](bugs/F6-the-client-climbed-past-new-reports.md) When the venue's numbers went back, `DropCopyClient` climbed past the new reports and reported no failure
 - [F7](bugs/F7-a-query-returned-another-account.md) After one exception, `QueryClient` returned the answer to the query before
@@ -559,7 +589,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
 - [K15](bugs/K15-admin-ports-told-strangers-too-much.md) admin ports showed the timeline and the venue's figures to anybody
 - [K16](bugs/K16-scratch-nodes-had-no-keys.md) the scratch nodes of a warm-up listened without TLS, even in a cluster with keys
-- [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
 - [K25](bugs/K25-restarting-for-ever.md) A node restarted for ever on a nearly full disk, or with a wrong JVM option
 - [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
@@ -596,18 +625,17 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [M9](bugs/M9-each-withdrawal-visited-every-account.md) Each withdrawal visited every account, so a batch of them stopped trading
 - [M10](bugs/M10-mass-cancels-book-by-book.md) Mass cancels book by book got round the limit on their work
 - [M11, K18](bugs/M11-requests-walked-every-position.md) Fills of an overdrawn account, and orders that just missed the margin, walked all of its books
-- [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [M13](bugs/M13-an-accounts-orders-put-off-its-liquidation.md) An account's own orders put off its liquidation
 - [M14](bugs/M14-a-bankrupt-account-kept-its-orders.md) A bankrupt account kept its orders for as long as somebody filled a few cents' worth
 - [M15](bugs/M15-a-cancel-waited-for-another-accounts.md) A mass cancel waited for another account's
 - [M16](bugs/M16-a-million-accounts-stalled-the-venue.md) Among a million accounts, liquidations and withdrawals stopped the venue
 - [MA1](bugs/MA1-a-slewed-clock-stepped-venue-time.md) One follower's corrected clock stepped venue time
+- [MA2](bugs/MA2-a-wrong-clock-shut-a-key-out.md) One web server's wrong clock shut a key out at every server
 - [MA3](bugs/MA3-the-historys-lag-went-by-its-own-clock.md) The history's lag went by its own clock
 - [MA4](bugs/MA4-a-relay-erased-sound-records.md) One bad bit made a relay erase the only copy of confirmed orders
 - [MA5](bugs/MA5-drain-ignored-short-disks.md) `drain` allowed a stop that cancelled every order
 - [MA6](bugs/MA6-a-partly-cut-off-leader-answered-nobody.md) A leader that was cut off from one follower and the relays kept the lead
 - [MA7](bugs/MA7-a-running-history-never-said-that-its-records-had-expired.md) A running history never said that its records had expired
-- [MG1](bugs/MG1-the-cancel-timer-slept-through-an-outage.md) The cancel timer slept through an outage
 - [MG2](bugs/MG2-a-relisted-book-stayed-suspect.md) A relisted book was reported suspect for good
 - [MT1](bugs/MT1-a-migration-test-did-not-wait-for-the-archive.md) `MigrationTest` read an archive that did not exist yet
 - [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance
@@ -645,6 +673,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P23](bugs/P23-two-gaps-in-standbys.md) Two gaps in standbys and waiting logins
 - [P24](bugs/P24-queries-starved-in-an-overload.md) In an overload, queries were refused for seconds on end
 - [P25](bugs/P25-a-risk-replica-came-back-late.md) A risk replica was ready only 33 s after every node had been killed
+- [PB1](bugs/PB1-relisting-hid-the-past.md) Listing a symbol again hid its earlier fills and orders
 - [PB2](bugs/PB2-an-export-that-was-cut-short-exited-with-0.md) An export that was cut short exited with 0
 - [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
@@ -664,8 +693,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [R17](bugs/R17-a-relays-shared-memory-was-deleted.md) Once a relay's file in /dev/shm was deleted, no replica of that machine could start, and the relay said "ready"
 - [R18](bugs/R18-a-replaying-snapshotter-lost-output.md) Snapshotters that were restarted during a long replay lost output that the stream had held
 - [R19](bugs/R19-a-slow-replay-was-not-skipped.md) A replica went on with a slow replay although a later snapshot was on offer
-- [R20](bugs/R20-three-gaps-in-starting-from-snapshots.md) Three gaps in how a replica starts from a snapshot
-- [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
 - [R22](bugs/R22-an-old-disk-replaced-the-venues-state.md) One replica's old disk replaced the venue's state
 - [R23](bugs/R23-a-gap-in-the-archive-was-never-replayed.md) Output was `gone` although the stream still had its records
 - [R24](bugs/R24-history-went-behind-one-archive.md) With one snapshotter away, history was dropped behind a single copy of its output
@@ -684,7 +711,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC3](bugs/RC3-two-old-disks-lost-an-order.md) Two old disks and late relays lost an order with no operator
 - [RC4](bugs/RC4-override-passed-over-a-stopped-relay.md) `override` gave up an order that a stopped relay held
 - [RC5](bugs/RC5-a-long-reference-paid-twice.md) A retyped reference of 129 characters paid twice
-- [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -736,13 +762,20 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [T7](bugs/T7-a-pause-of-the-machine-deposed-the-leader.md) A pause of the whole machine deposed the leader, and failed `MemberChangeTest`
 - [T8](bugs/T8-slow-members-never-finished-an-election.md) Slow members never finished an election, and `DurabilityTest`'s tracer starved them
 - [TC1](bugs/TC1-a-cancel-before-a-logout-was-dropped.md) A cancel just before a Logout was dropped
+- [TC2](bugs/TC2-lookups-held-up-cancels.md) Lookups held up a `cancel-all` and the balance
 - [TC3](bugs/TC3-a-reset-in-lost-history-hid-the-loss.md) A reset in lost history hid the loss
 - [TC5](bugs/TC5-a-firm-was-told-to-void-reports-that-stood.md) A firm was told to void reports that stood
+- [TC6](bugs/TC6-cancel-all-over-the-rate.md) `cancel-all` on a halted book succeeded for a key that was over its rate
+- [TC7](bugs/TC7-a-link-id-was-cut-short.md) An `orderLinkId` with a semicolon found another order
 - [TC8](bugs/TC8-an-old-connection-cancelled-the-new-ones-orders.md) An old FIX connection cancelled the new one's orders
+- [TC9](bugs/TC9-a-liquidations-order-stayed-open-in-fix.md) A liquidation's order stayed open in a trader's FIX reports
 - [TO1](bugs/TO1-a-sound-backup-restored-a-dead-venue.md) A backup that passed `--verify` restored a venue that never started
 - [TO2](bugs/TO2-a-restore-stranded-the-sql-history.md) After a restore, the SQL history could not go on
 - [TO3](bugs/TO3-a-move-lost-migrated-responses.md) A planned move lost the responses that a migration had carried over
-- [TO5](bugs/TO5-overlapping-commands-undid-each-other.md) `resume --all` opened a book that had just been halted
+- [TO6](bugs/TO6-a-restore-lost-responses-that-it-would-make-again.md) A restore lost responses that it had said it would make again
+- [TR1](bugs/TR1-a-self-cross-moved-an-auctions-price.md) An account's own bid and ask moved an auction's price
+- [TR2](bugs/TR2-an-outage-used-up-a-tags-two-minutes.md) An outage of the witnesses used up a tag's two minutes
+- [TR3](bugs/TR3-a-stop-cut-to-a-small-position-was-refused.md) A stop that was cut to a small position was refused
 - [U1](bugs/U1-another-transfer-passed-for-a-repeat.md) Another transfer under a used reference got the answer of a true repeat
 - [U2](bugs/U2-a-padded-reference-paid-again.md) A reference with a blank before or after it paid again
 - [U3](bugs/U3-a-restored-venue-forgot-silently.md) A restored venue let a client keep a fill that no longer existed
@@ -762,12 +795,13 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [U17](bugs/U17-nothing-froze-withdrawals.md) An account under the kill switch could still be withdrawn from
 - [U18](bugs/U18-every-release-had-one-name.md) Every release had the same name, and the build failed on JDK 25
 - [U19](bugs/U19-a-command-logged-a-program-out.md) A staff command logged the custody program out
-- [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [U21](bugs/U21-a-nameless-client-resumed-across-a-loss.md) A client that named no timeline resumed across lost history
 - [U30](bugs/U30-no-command-worked-without-a-risk-replica.md) With no risk replica, a trader could not close from the command line
 - [UP1](bugs/UP1-an-undo-deleted-a-replicas-new-files.md) `migrate --undo` deleted a replica's new snapshots and archives
 - [UP2](bugs/UP2-an-added-node-blocked-the-undo.md) A migration could not be undone once the history node had been added
+- [UP5](bugs/UP5-no-way-back-after-the-history-was-down.md) The roll back failed, and blamed the snapshots, if the history was down during `rollback`
 - [UP6](bugs/UP6-rehearse-failed-on-a-migrated-venue.md) `rehearse` failed on a migrated venue
+- [UP7](bugs/UP7-a-failed-snapshot-was-not-tried-again.md) `snapshot` hung when one of the two snapshotters could not write
 - [V1](bugs/V1-an-upgraded-sequencer-diverged.md) An upgraded sequencer diverged
 - [V2](bugs/V2-two-releases-could-not-feed-one-front-end.md) Replicas of two releases could not feed one front end
 - [V3](bugs/V3-an-order-failed-after-a-restore.md) After a restore, `meridian order` failed although its order rested
@@ -776,15 +810,27 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [W2](bugs/W2-a-new-stream-got-a-fill-without-its-name.md) A new private stream got an earlier fill without its `orderLinkId`
 - [WB1](bugs/WB1-one-order-stopped-the-history.md) One order stopped the history for good
 - [WB2](bugs/WB2-a-transfer-was-missing-from-the-ledger.md) A transfer was missing from the ledger
+- [WB3](bugs/WB3-a-filled-order-had-no-fill.md) A filled order had no fill
+- [WB4](bugs/WB4-ccxt-stopped-paging.md) ccxt stopped paging through ended orders
 - [WB5](bugs/WB5-prune-orders-deleted-a-live-order.md) `prune-orders` deleted the history of a live order
+- [WB6](bugs/WB6-keys-starved-each-other.md) An account's keys starved each other
+- [WB8](bugs/WB8-an-old-book-was-served.md) An old book was served as new
+- [WB9](bugs/WB9-a-hung-database-hid-balances.md) A hung database hid the balances
+- [WB10](bugs/WB10-an-order-filled-after-cancel-all.md) An order filled after `cancel-all` had succeeded
+- [WB11](bugs/WB11-paging-swallowed-the-notice.md) ccxt's paging swallowed the notice of a loss
+- [WB12](bugs/WB12-fills-passed-for-liquidations.md) Fills passed for liquidations and for funding
+- [WB13](bugs/WB13-open-orders-vanished.md) Open orders vanished from ccxt
+- [WB14](bugs/WB14-dollars-bought-coins.md) An amount of dollars bought that many coins
+- [WB15](bugs/WB15-a-position-on-both-sides.md) A reversed position was on both sides
 - [WB16](bugs/WB16-a-statement-of-undone-records-had-no-warning.md) A statement of undone records had no warning
+- [WB17](bugs/WB17-one-order-had-two-values.md) One order had two values
 - [WB18](bugs/WB18-restoring-the-database-doubled-deposits.md) Restoring the database doubled deposits
+- [WB19](bugs/WB19-funding-rates-were-skipped.md) Funding rates were skipped
 - [X1](bugs/X1-override-did-not-ask-a-relay-that-was-down.md) `override` did not ask a relay that was down
 - [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X6](bugs/X6-three-lost-disks-lost-kept-responses.md) Three lost disks lost responses that were within the retention period
 - [X9](bugs/X9-an-auction-had-a-second-price.md) An auction traded at a second price
 - [X12](bugs/X12-a-killed-relay-forgot-its-last-records.md) A killed relay forgot records that clients had heard of
-- [X19](bugs/X19-given-up-records-held-up-a-start.md) A relay's abandoned records held up a start
 - [X28](bugs/X28-a-relay-deleted-a-living-relays-memory.md) A relay deleted the shared memory of a living one
 - [X31](bugs/X31-a-shut-out-disk-blocked-the-next-start.md) A disk that was shut out blocked the next start
 - [X49](bugs/X49-no-build-ran-beside-the-last-release.md) No build ran the checkout beside release 0.4.0

@@ -1,6 +1,6 @@
 # F3: A report that a firm's engine rejected was lost, and the venue said nothing
 
-Status: fixed.
+Status: partly fixed. A report is not repeated if its front end dies just then.
 
 Found by: a model's review of market data, queries and drop copy, at c2afe8e.
 

@@ -1,6 +1,6 @@
 # MG1: The cancel timer slept through an outage
 
-Status: fixed.
+Status: partly fixed. An order's own expiry is still late by an outage that was not measured.
 
 Found by: the outside test of margin.
 

@@ -14,7 +14,7 @@ The library sent a text that did not fit its field as a number, so the core coul
 
 ## Fix
 
-The library and the commands refuse such a text. The message names its number, under which a transfer of an earlier release can still be repeated safely.
+The library and the commands refuse such a text. The message names its number, by which a transfer of an earlier release can be looked up.
 
 The other limits of [U2](U2-a-padded-reference-paid-again.md) and [U20](U20-a-spreadsheets-reference-paid-again.md) remain. The venue cannot compare a text that it was never sent, or tell a reference that has become other words from a new one.
 

@@ -16,10 +16,10 @@ record ReferenceFields(long number, String text) {
     static ReferenceFields of(String text) {
         long number = References.of(text);
         if (text.length() > TEXT_BYTES) {
-            throw new IllegalArgumentException(
-                    "a transfer's reference can have at most " + TEXT_BYTES + " characters, and this one has "
-                            + text.length() + ". If an earlier release may have sent it, give its number " + number
-                            + " instead, which is paid only once");
+            throw new IllegalArgumentException("a transfer's reference can have at most " + TEXT_BYTES
+                    + " characters, and this one has " + text.length()
+                    + ". An earlier release may have paid it, so use a shorter one only if meridian reference --number "
+                    + number + " finds no transfer");
         }
         return new ReferenceFields(0, text);
     }

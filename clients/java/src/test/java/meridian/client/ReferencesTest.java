@@ -40,6 +40,16 @@ class ReferencesTest {
                 .withMessageContainingAll("at most 128", " " + References.of(longest + "a") + " ");
     }
 
+    /** A number of 19 digits that is given as a text counts as another reference, and would be paid again. */
+    @Test
+    void andTheAdviceIsToLookThatNumberUp() {
+        String text = "wire-" + "a".repeat(124);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ReferenceFields.of(text))
+                .withMessageContaining("meridian reference --number " + References.of(text));
+    }
+
     /** As from a script's unset variable. */
     @Test
     void blankTextIsRefused() {
