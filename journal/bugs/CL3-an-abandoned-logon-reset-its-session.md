@@ -1,6 +1,6 @@
 # CL3: An abandoned Logon reset its session later
 
-Status: fixed.
+Status: partly fixed. [BC1](BC1-a-logon-held-up-in-the-network-resets-its-session.md) is still open.
 
 Found by: the outside test of FIX.
 

@@ -19,7 +19,7 @@ If one stays silent for half a second, the answer is that the messages cannot be
 
 ## Test
 
-Four cases of `ReplicaPairTest`, beginning with `nothingIsGoneThatTheThirdReplicaStillHas`, which were seen to fail first.
+Four cases of `ReplicaPairTest`, beginning with `nothingIsGoneThatTheThirdReplicaStillHas`, which were seen to fail first. `ReplicaPairTest.aFeedIsNotGoneWhileAReplicaThatDeclinesConnectionsHasIt` shows the case that is left, and is expected to fail.
 
 ## Cost
 

@@ -20,4 +20,4 @@ One case is left. A ceiling can be so high that the largest quantity must fall. 
 
 ## Test
 
-`OverlappingCommandsTest`, and `VenueCommandsTest.setLimitsSendsOnlyWhatItChanges`.
+`OverlappingCommandsTest`, and `VenueCommandsTest.setLimitsSendsOnlyWhatItChanges`. `ListingTermsTest.raisingTheCeilingKeepsAQuantityThatAnotherOperatorHasLoweredMeanwhile` shows the case that is left, and is expected to fail.

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sequence here has one record each millisecond, and each record has one message. */
 class ReplicaPairTest {
@@ -365,15 +366,37 @@ class ReplicaPairTest {
 
     @Test
     void butASubscriberIsNotKeptWaitingForIt() {
+        startAgainForMarketData();
+
+        third().node.process().kill();
+
+        assertThat(replayFrom(5)).containsExactly("gone before 100");
+    }
+
+    /** The replica runs on with all its messages, and its connections are declined as by a firewall that resets them. */
+    @Test
+    @ExpectedToFail(
+            value = "R21: a replica of market data that declines connections counts as having refused",
+            withExceptions = AssertionError.class)
+    void aFeedIsNotGoneWhileAReplicaThatDeclinesConnectionsHasIt() {
+        startAgainForMarketData();
+        FakeReplica keeper = third();
+        keeper.oldestKept = 1;
+
+        keeper.outlets.close();
+        List<String> whileDeclined = replayFrom(5);
+        keeper.open();
+
+        assertThat(replayFrom(5)).containsExactly("message 5", "end");
+        assertThat(whileDeclined).noneMatch(answer -> answer.startsWith("gone"));
+    }
+
+    private void startAgainForMarketData() {
         frontEnd.process().kill();
         replicas.forEach(replica -> replica.node.process().kill());
         replicas.clear();
         role = NodeRole.MARKETDATA;
         start();
-
-        third().node.process().kill();
-
-        assertThat(replayFrom(5)).containsExactly("gone before 100");
     }
 
     private List<String> replayFrom(long from) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import meridian.client.query.ReferenceData.Asset;
+import meridian.client.query.ReferenceData.Instrument;
 import meridian.core.Core;
 import meridian.core.view.Listing;
 import meridian.operator.OperatorException;
@@ -18,15 +19,19 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.SetLimitsEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** The command line's defaults and its copy of the limits, held against the core itself. */
@@ -165,6 +170,71 @@ class ListingTermsTest {
             }
         }
         assertThat(List.of(listed, refused)).allMatch(count -> count > 400);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "TO5: the quantity that fits a new ceiling is sent with no condition",
+            withExceptions = AssertionError.class)
+    void raisingTheCeilingKeepsAQuantityThatAnotherOperatorHasLoweredMeanwhile() {
+        Instrument readByBoth = limitsOf(list(1, BTC, USD, BITCOIN + " --max-price 1000000 --max-quantity 1000"));
+
+        setLimits(readByBoth, "--max-quantity 5");
+        setLimits(readByBoth, "--max-price 1000000000"); // Which allows 100 coins.
+
+        assertThat(core.instrument(1).listing().maxQuantity()).isEqualTo(5_0000_0000L);
+    }
+
+    private void setLimits(Instrument asRead, String options) {
+        NewLimits.Values limits =
+                CommandLine.populateCommand(new NewLimits(), options.split(" ")).of(asRead, USD);
+        blank(new SetLimitsEncoder())
+                .instrumentId((short) asRead.id())
+                .maxPrice(limits.maxPrice())
+                .maxQuantity(limits.maxQuantity())
+                .maxOpenInterest(limits.maxOpenInterest());
+        send(RecordKind.REQUEST, SetLimitsEncoder.BLOCK_LENGTH);
+    }
+
+    /** Only the terms that {@link NewLimits} reads of a spot book are filled in. */
+    private static Instrument limitsOf(Listing book) {
+        return new Instrument(
+                book.instrumentId(),
+                InstrumentKind.Spot,
+                "BOOK",
+                BTC.id(),
+                USD.id(),
+                book.priceDecimals(),
+                book.quantityDecimals(),
+                book.tickSize(),
+                book.lotSize(),
+                book.maxPrice(),
+                book.maxQuantity(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                InstrumentStatus.Open,
+                0,
+                0,
+                0,
+                0,
+                false,
+                0,
+                List.of(),
+                0,
+                0);
     }
 
     private static String anyOf(String values, Random random) {

@@ -145,6 +145,10 @@ abstract class DropCopyScene {
 
         Firm(int sessionId, String password, Consumer<FixWriter> extra) {
             this();
+            logOn(sessionId, password, extra);
+        }
+
+        void logOn(int sessionId, String password, Consumer<FixWriter> extra) {
             send(
                     Fix.LOGON,
                     body -> extra.accept(body.integer(Tag.ENCRYPT_METHOD, 0)

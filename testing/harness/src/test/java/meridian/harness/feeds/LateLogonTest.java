@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons that are checked against an old state, or sequenced long after they were checked (AC4, CL3). */
 class LateLogonTest extends DropCopyScene {
@@ -21,6 +22,30 @@ class LateLogonTest extends DropCopyScene {
         venue.trade(10, 11, 1, MID, 1);
 
         firm.expect("4 4 5", "5 8 3-1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "BC1: a Logon counts from its arrival, however long ago it was sent",
+            withExceptions = AssertionError.class)
+    void oneThatWasHeldUpInTheNetworkDoesNotEndTheConnectionAfterIt() {
+        Firm abandoned = new Firm();
+        long sentNanos = venue.epochNanos();
+        venue.run(2_000);
+        firmsFrontEnd = 1;
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        firm.expect("3 A");
+
+        firmsClockErrorNanos = sentNanos - venue.epochNanos(); // It arrives now, with its old SendingTime.
+        abandoned.logOn(FIRM, PASSWORD, logon -> {});
+        venue.runUntil("the late Logon to be dealt with", () -> !abandoned.heard.isEmpty());
+        abandoned.link.close();
+        venue.trade(10, 11, 1, MID, 1);
+        venue.runUntil(
+                "the fill or the end",
+                () -> firm.heard.stream().anyMatch(message -> message.matches("closed|.* 8 3-1")));
+
+        assertThat(firm.heard).doesNotContain("closed");
     }
 
     @Test

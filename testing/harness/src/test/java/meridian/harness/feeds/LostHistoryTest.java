@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timeline begins after the firm's second message, so an engine that expects more than 3 has heard of lost records (U13). */
 class LostHistoryTest extends DropCopyScene {
@@ -149,6 +150,22 @@ class LostHistoryTest extends DropCopyScene {
 
         resettingTrader().expect("0 5 " + TRADERS_NOTICE, "closed");
         expectItsNextResetToBeAccepted();
+    }
+
+    /** The first connection stands for a proxy, which takes the notice and has lost its path to the engine. */
+    @Test
+    @ExpectedToFail(
+            value = "BC2: a notice counts as heard once it has been written",
+            withExceptions = AssertionError.class)
+    void aTraderThatResetsIsToldOfALossThoughTheFirstNoticeNeverReachedIt() {
+        loseHistoryBeforeATraderReturns();
+        resettingTrader().expect("0 5 " + TRADERS_NOTICE, "closed");
+
+        firmsFrontEnd = 1;
+        Firm trader = resettingTrader();
+        venue.run(500);
+
+        assertThat(trader.heard).anyMatch(message -> message.contains("lost history"));
     }
 
     /** It may have reset its numbers in what was lost. */
