@@ -1,6 +1,6 @@
 # BK10: After a second loss, the documented way back was refused
 
-Status: fixed.
+Status: open.
 
 Found by: the outside test of backups.
 
@@ -12,12 +12,12 @@ A client got `history_lost 16`, and logged in with a blank name for response 17,
 
 Every blank name that asked for a response beyond the session's first loss was in doubt.
 
-## Fix
+## Attempt
 
-A login that asks for exactly the response after any loss's last is not in doubt. No state has changed, so this needs no cluster version.
+A login that asked for exactly the response after any loss's last was let in. That also let in a client which had missed both losses and held just that many responses ([BC4](BC4-a-second-loss-hid-the-first.md)), so it was undone. The two send the same login.
 
-A second program that shares the session, names no timeline, has slept through both losses and holds exactly that many responses would pass too.
+The client can ask for 0, or for the response after the number in the second notice.
 
 ## Test
 
-`AfterAnOutageTest.itGoesOnWithABlankNameFromWhereEachLossHasLeftIt`, in `core/scenarios`.
+`AfterAnOutageTest.itGoesOnWithABlankNameFromWhereEachLossHasLeftIt`, in `core/scenarios`, is expected to fail.

@@ -85,7 +85,7 @@ public final class FrontEnds {
                             session,
                             session == null ? 0 : core.lastNumber(counted, session.id()),
                             core.control().timelineId(),
-                            core.control().responseHistory(claim.sessionId(), claim.firstResponse()));
+                            core.control().responseHistory(claim.sessionId()));
                 },
                 found -> {
                     Result password = compare(question, claim, found.session(), () -> check(question, claim, then));

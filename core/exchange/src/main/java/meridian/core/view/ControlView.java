@@ -84,24 +84,13 @@ public final class ControlView {
                 version.lastRefusedRecord());
     }
 
-    /** For a login that asks for that response first. */
-    public StreamHistory responseHistory(int sessionId, long firstResponse) {
+    public StreamHistory responseHistory(int sessionId) {
         boolean exists = state.logins.exists(sessionId);
         return new StreamHistory(
                 TimelineName.of(timelineId()),
                 exists ? state.logins.firstSent(sessionId) : 0,
-                exists ? firstInDoubt(sessionId, firstResponse) : StreamHistory.NO_DOUBT,
+                exists ? state.logins.firstInDoubt(sessionId) : StreamHistory.NO_DOUBT,
                 state.responseEnds.of(sessionId));
-    }
-
-    /** A client that goes on from exactly where a loss has left its session has been told of that loss, and so holds nothing of an earlier one. */
-    private long firstInDoubt(int sessionId, long firstResponse) {
-        long ofFirstLoss = state.logins.firstInDoubt(sessionId);
-        boolean followsNotice = ofFirstLoss != StreamHistory.NO_DOUBT
-                && IntStream.rangeClosed(1, timelines.current())
-                        .filter(timelines::followsALoss)
-                        .anyMatch(number -> state.responseEnds.before(number, sessionId) + 1 == firstResponse);
-        return followsNotice ? Math.max(ofFirstLoss, firstResponse) : ofFirstLoss;
     }
 
     /** Subscriptions are not sequenced, so any part of a feed may have been sent. */
