@@ -226,6 +226,44 @@ class StopsTest {
     }
 
     @Test
+    void makingWayForOneStopLossSparesAnother() {
+        alice.sells(4).at(110);
+        alice.sells(3).reduceOnly().stop(99).at(99);
+        alice.sells(7).reduceOnly().stop(98).at(98);
+
+        send.index(PERPETUAL, 99);
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(7, 98), level(3, 99));
+    }
+
+    @Test
+    void aPlainOrderMakesWayForTwoStopLossesThatFitOnlyWithoutIt() {
+        alice.sells(5).at(110);
+        alice.sells(5).reduceOnly().stop(99).at(99);
+        alice.sells(5).reduceOnly().stop(98).at(98);
+
+        send.index(PERPETUAL, 99);
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 99));
+    }
+
+    @Test
+    void itAlsoDoesIfTheSecondIsAtMarket() {
+        alice.sells(5).at(110);
+        alice.sells(5).reduceOnly().stop(99).at(99);
+        alice.sells(5).reduceOnly().stop(98).atMarket();
+        bob.buys(5).at(97);
+
+        send.index(PERPETUAL, 99);
+        send.index(PERPETUAL, 98);
+
+        assertThat(alice.size()).isEqualTo(5);
+        exchange.expectAsks(PERPETUAL, level(5, 99));
+    }
+
+    @Test
     void itMakesWayForAStopAtMarketOnlyIfThatWouldBeRefused() {
         Trader lean = exchange.trader(PERPETUAL, 200);
         bob.sells(10).at(100);

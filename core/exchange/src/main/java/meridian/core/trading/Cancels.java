@@ -25,8 +25,9 @@ import meridian.protocol.sbe.Side;
 /** Ends orders. */
 public final class Cancels {
     private static final Predicate<Order> EVERY_ORDER = order -> true;
-    private static final Predicate<Order> RESTING_BID = order -> !order.isWaiting() && order.side() == Side.Buy;
-    private static final Predicate<Order> RESTING_ASK = order -> !order.isWaiting() && order.side() == Side.Sell;
+    private static final Predicate<Order> PLAIN = order -> !order.isWaiting() && !order.isReduceOnly();
+    private static final Predicate<Order> PLAIN_BID = PLAIN.and(order -> order.side() == Side.Buy);
+    private static final Predicate<Order> PLAIN_ASK = PLAIN.and(order -> order.side() == Side.Sell);
 
     private final OpenOrders openOrders;
     private final Pairs pairs;
@@ -74,8 +75,8 @@ public final class Cancels {
     }
 
     /** Makes way for a stop. It looks at a session's oldest orders on that side's book, up to a limit, and returns at how many. */
-    int restingOn(BookSide side, Account account, int session, int limit) {
-        selection.of(side.sells() == 1 ? RESTING_ASK : RESTING_BID);
+    int plainOn(BookSide side, Account account, int session, int limit) {
+        selection.of(side.sells() == 1 ? PLAIN_ASK : PLAIN_BID);
         int looked =
                 openOrders.selectOfSession(account, session, side.instrument.id(), Long.MAX_VALUE, limit, selection);
         cancelSelection(CancelReason.ReduceOnly);

@@ -67,7 +67,7 @@ final class StopReleases implements FollowUp {
         }
         int work = WORK_OF_A_RELEASE;
         if (order.isReduceOnly()) {
-            work += version.active() >= 5 && isBlockedByPlainOrders() ? makeWay() : 0;
+            work += version.active() >= 5 && (wouldDisplaceNeedlessly() || isBlockedByPlainOrders()) ? makeWay() : 0;
             fitToPosition();
         }
         RejectReason refusal = open();
@@ -77,6 +77,14 @@ final class StopReleases implements FollowUp {
             return work;
         }
         return work + FollowUps.WORK_OF_A_MEETING * matching.matchReleased(ticket);
+    }
+
+    /** Other reduce-only orders may be stop-losses too, so they must not be cancelled for the sake of plain ones. */
+    private boolean wouldDisplaceNeedlessly() {
+        BookSide side = ticket.side();
+        long reducing = ticket.position.reducing(side);
+        long room = ticket.position.opposite(side) - order.open();
+        return reducing > 0 && reducing <= room && ticket.position.open(side) > room;
     }
 
     /** Beside them it does not count as closing. So it cannot rest whole, and to trade at once it must pass for an order that opens. */
@@ -100,7 +108,7 @@ final class StopReleases implements FollowUp {
         for (int id = ticket.account.firstSession();
                 id != 0 && looked < MassCancels.ORDERS_PER_RECORD;
                 id = logins.nextOfAccount(id)) {
-            looked += cancels.restingOn(ticket.side(), ticket.account, id, MassCancels.ORDERS_PER_RECORD - looked);
+            looked += cancels.plainOn(ticket.side(), ticket.account, id, MassCancels.ORDERS_PER_RECORD - looked);
         }
         ticket.pickUp(order.row());
         return looked;

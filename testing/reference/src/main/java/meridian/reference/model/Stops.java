@@ -91,6 +91,11 @@ final class Stops {
 
     private boolean isObstructed(Order order) {
         long quantity = Math.min(order.open, order.position.opposite(order.side));
+        long opposite = order.position.opposite(order.side);
+        long reducing = order.position.reducing(order.side);
+        if (reducing > 0 && reducing + quantity <= opposite && order.position.open(order.side) + quantity > opposite) {
+            return true;
+        }
         if (quantity == 0 || order.position.isClosedBy(order.side, quantity)) {
             return false;
         }
@@ -112,6 +117,7 @@ final class Stops {
         cancelling.cancelEach(
                 first.stream()
                         .filter(other -> other.side == order.side && other.stage == Order.Stage.ACTIVE)
+                        .filter(other -> !other.reduceOnly)
                         .toList(),
                 CancelReason.ReduceOnly);
         return first.size();
