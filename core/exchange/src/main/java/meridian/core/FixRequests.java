@@ -181,11 +181,18 @@ final class FixRequests {
 
     /** A stop that has been released is like any other order, but its engine goes on calling it a stop. That holds while it would not wait. */
     private boolean isTriggerReached() {
+        return isTriggerReachedBy(TriggerSource.Mark) || isTriggerReachedBy(TriggerSource.LastTrade);
+    }
+
+    private boolean isTriggerReachedBy(TriggerSource source) {
+        if (rulesOut(FixedTerms.bit(source))) {
+            return false;
+        }
         int queue = StopQueues.queue(
                 order.instrument(),
                 order.side(),
                 rulesOut(FixedTerms.bit(TriggerKind.Stop)) ? TriggerKind.TakeProfit : TriggerKind.Stop,
-                rulesOut(FixedTerms.bit(TriggerSource.Mark)) ? TriggerSource.LastTrade : TriggerSource.Mark);
+                source);
         long extreme = state.stopQueues.extreme(state.instruments.listed(order.instrument()), queue);
         return replace.triggerPrice() > 0 && StopQueues.reaches(queue, extreme, replace.triggerPrice());
     }

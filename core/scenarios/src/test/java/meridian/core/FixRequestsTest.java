@@ -49,6 +49,7 @@ class FixRequestsTest {
     private final Sender send = exchange.send;
     private final Trader alice = exchange.trader(SPOT, 100_000);
     private final Trader bob = exchange.trader(SPOT, 100_000);
+    private int book = SPOT;
     private long logon;
     private long msgSeqNum = 1;
 
@@ -149,14 +150,26 @@ class FixRequestsTest {
 
     @Test
     void anOrderThatDoesNotWaitCanBeReplacedOnlyByAStopWhoseTriggerHasBeenReached() {
-        bob.sells(1).at(100);
+        expectTheLastTradeToDecideAReplace(FixedTerms.bit(TriggerSource.Mark));
+    }
+
+    @Test
+    void suchAReplaceMayLeaveOutTheSource() {
+        book = Exchange.PERPETUAL;
+        send.index(book, 99);
+
+        expectTheLastTradeToDecideAReplace(0);
+    }
+
+    private void expectTheLastTradeToDecideAReplace(long sourcesRuledOut) {
+        bob.on(book).sells(1).at(100);
         buy("traded", 1, 100);
         buy("a", 5, 98);
 
         for (long trigger : new long[] {101, 100}) {
             write(FixRequestKind.Replace, "b", "a");
             carry(new ReplaceStopEncoder())
-                    .orderRef(FixedTerms.allBut(FixedTerms.bit(TriggerKind.Stop)) | FixedTerms.bit(TriggerSource.Mark))
+                    .orderRef(FixedTerms.allBut(FixedTerms.bit(TriggerKind.Stop)) | sourcesRuledOut)
                     .price(99)
                     .quantity(6)
                     .triggerPrice(trigger);
@@ -288,7 +301,7 @@ class FixRequestsTest {
     private void buy(String clOrdId, long quantity, long price) {
         write(FixRequestKind.NewOrder, clOrdId, "");
         carry(new ExtendedOrderEncoder())
-                .instrumentId((short) SPOT)
+                .instrumentId((short) book)
                 .side(Side.Buy)
                 .orderType(OrderType.Limit)
                 .timeInForce(TimeInForce.GoodTillCancel)
@@ -315,7 +328,7 @@ class FixRequestsTest {
                 .logon(logon)
                 .msgSeqNum(++msgSeqNum)
                 .kind(kind)
-                .instrumentId((short) SPOT)
+                .instrumentId((short) book)
                 .code((byte) '1')
                 .clOrdId(clOrdId)
                 .origClOrdId(origClOrdId);

@@ -141,20 +141,20 @@ final class FixRequests {
                         && !rulesOut(3, order.selfTradeRule.value())
                         && !(order.reduceOnly && rulesOut(4, 1)),
                 RejectReason.InvalidField);
+        boolean reached = false;
         for (TriggerKind kind : List.of(TriggerKind.Stop, TriggerKind.TakeProfit)) {
             for (TriggerSource source : List.of(TriggerSource.Mark, TriggerSource.LastTrade)) {
                 WaitingOrders.TriggerQueue queue = order.instrument.waiting.queueFor(order.side, kind, source);
-                boolean isStated = rulesOut(0, 0)
-                        && rulesOut(0, 1) == (kind == TriggerKind.TakeProfit)
-                        && rulesOut(1, 0) == (source == TriggerSource.LastTrade);
+                boolean isStated = rulesOut(0, 1) == (kind == TriggerKind.TakeProfit) && !rulesOut(1, source.value());
                 if (order.waits() && order.queue == queue) {
                     require(!rulesOut(0, kind.value()) && !rulesOut(1, source.value()), RejectReason.InvalidField);
                 } else if (!order.waits() && isStated) {
                     long trigger = bytes.getLong(CARGO_BLOCK + ReplaceStopDecoder.triggerPriceEncodingOffset());
-                    require(trigger > 0 && queue.reaches(queue.extreme(), trigger), RejectReason.InvalidField);
+                    reached |= trigger > 0 && queue.reaches(queue.extreme(), trigger);
                 }
             }
         }
+        require(order.waits() || !rulesOut(0, 0) || reached, RejectReason.InvalidField);
     }
 
     private boolean rulesOut(int term, int value) {
