@@ -412,6 +412,9 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 ### Open
 
 - [BB5](bugs/BB5-a-backup-without-a-majority-has-no-responses.md) A backup taken without a majority has no responses
+- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
+- [BC2](bugs/BC2-a-notice-of-loss-that-never-arrives-is-used-up.md) A notice of lost history that never arrives is used up
+- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -453,10 +456,13 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 ### Partly fixed
 
 - [BB4](bugs/BB4-a-copys-records-displaced-the-venues.md) A restored copy's records displaced the venue's in a backup
+- [BC5](bugs/BC5-a-replace-without-1107-was-rejected.md) A FIX replace that left out tag 1107 was rejected
 - [BK7](bugs/BK7-keys-were-not-told-of-an-old-restore.md) Web keys were not told of lost history after an old backup was restored
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
+- [CL3](bugs/CL3-an-abandoned-logon-reset-its-session.md) An abandoned Logon reset its session later
+- [CL5](bugs/CL5-a-resetting-engine-was-not-told-of-a-loss.md) An engine that reset at Logon was never told of lost history
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
@@ -480,6 +486,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
 - [TO5](bugs/TO5-overlapping-commands-undid-each-other.md) `resume --all` opened a book that had just been halted
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
+- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X4](bugs/X4-damage-on-every-holder.md) Damage that passes for a torn tail on every holder loses an order
 - [X5](bugs/X5-a-raft-log-was-taken-on-trust.md) A Raft log without its own files was taken on trust
@@ -497,6 +504,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [BB2](bugs/BB2-an-undo-passed-over-moved-directories.md) `migrate --undo` passed over directories that had moved, and reported success
 - [BB3](bugs/BB3-a-restore-dropped-its-lock-early.md) A restore dropped its lock before it had finished
 - [BC3](bugs/BC3-the-advice-for-a-long-reference-paid-twice.md) The advice for a long reference paid twice
+- [BC4](bugs/BC4-a-second-loss-hid-the-first.md) A second loss hid the first from a client that keeps no timeline
+- [BC6](bugs/BC6-one-stop-loss-cancelled-another.md) Beside a plain order, one stop-loss cancelled another
 - [BK1](bugs/BK1-a-backup-had-a-hole-after-a-remount.md) A continuous backup had a lasting hole after its volume was remounted
 - [BK2](bugs/BK2-a-site-lost-in-a-move-could-not-be-taken-over.md) A site that was lost during a move could not be taken over
 - [BK3](bugs/BK3-a-ready-standby-sequencer-refused-promotion.md) A standby sequencer was ready, and yet refused a promotion
@@ -505,7 +514,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [BK6](bugs/BK6-a-backup-copied-the-abandoned-site.md) A backup copied the abandoned site after a promotion
 - [BK8](bugs/BK8-a-move-lost-kept-responses.md) A planned move lost responses that were within the retention period
 - [BK9](bugs/BK9-two-promotes-stranded-a-sequencer.md) Two `promote` commands at once stranded a sequencer
-- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [BK11](bugs/BK11-a-repeated-promote-gave-no-number.md) A repeated `promote` never gave the number
 - [BK12](bugs/BK12-lost-listed-one-of-two-losses.md) `lost` listed only one of two losses
 - [BK13](bugs/BK13-a-backup-stored-an-abandoned-snapshot.md) A backup stored a snapshot of an abandoned timeline
@@ -520,9 +528,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [C9](bugs/C9-the-archive-lost-output-before-a-marker.md) The archive lost the output just before each snapshot marker
 - [CL1](bugs/CL1-a-slow-logon-let-late-orders-execute.md) A slow Logon let late orders execute
 - [CL2](bugs/CL2-a-replace-ignored-type-and-time-in-force.md) A FIX replace ignored its OrdType and TimeInForce
-- [CL3](bugs/CL3-an-abandoned-logon-reset-its-session.md) An abandoned Logon reset its session later
 - [CL4](bugs/CL4-two-kinds-of-rejected-report-were-not-repeated.md) Two kinds of rejected report were not repeated
-- [CL5](bugs/CL5-a-resetting-engine-was-not-told-of-a-loss.md) An engine that reset at Logon was never told of lost history
 - [CL6](bugs/CL6-a-withdrawn-quote-stayed-open-in-fix.md) A withdrawn quote stayed open in its session's FIX reports
 - [CL7](bugs/CL7-unsupported-messages-held-cancels-up.md) Unsupported messages held cancels up
 - [CL8](bugs/CL8-one-order-blocked-a-session-for-good.md) One order blocked a FIX session for good
@@ -638,6 +644,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [MA7](bugs/MA7-a-running-history-never-said-that-its-records-had-expired.md) A running history never said that its records had expired
 - [MG2](bugs/MG2-a-relisted-book-stayed-suspect.md) A relisted book was reported suspect for good
 - [MT1](bugs/MT1-a-migration-test-did-not-wait-for-the-archive.md) `MigrationTest` read an archive that did not exist yet
+- [MT2](bugs/MT2-the-test-of-a-move-knew-no-rejection.md) The test of a planned move did not recognise a rejection
 - [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance
 - [O2, P1, K23, O12, O13, P7, L2](bugs/O2-front-ends-guessed-whose-the-trouble-was.md) Front ends guessed whether their trouble was their own
 - [O3, O4, O5](bugs/O3-clients-gave-up-their-scouts.md) Clients gave up scouts that were getting somewhere
@@ -827,7 +834,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [WB18](bugs/WB18-restoring-the-database-doubled-deposits.md) Restoring the database doubled deposits
 - [WB19](bugs/WB19-funding-rates-were-skipped.md) Funding rates were skipped
 - [X1](bugs/X1-override-did-not-ask-a-relay-that-was-down.md) `override` did not ask a relay that was down
-- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X6](bugs/X6-three-lost-disks-lost-kept-responses.md) Three lost disks lost responses that were within the retention period
 - [X9](bugs/X9-an-auction-had-a-second-price.md) An auction traded at a second price
 - [X12](bugs/X12-a-killed-relay-forgot-its-last-records.md) A killed relay forgot records that clients had heard of

@@ -1,6 +1,6 @@
 # BC5: A FIX replace that left out tag 1107 was rejected
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the outside test of the core's mends.
 

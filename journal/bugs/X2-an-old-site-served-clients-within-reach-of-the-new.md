@@ -1,6 +1,6 @@
 # X2: An old site served clients although it could reach the promoted one
 
-Status: fixed.
+Status: partly fixed. The outsider's `promotion-2`, which has the scene again, has not passed yet.
 
 Found by: the outsider's `promotion-2` ([471](../471-checking-cluster-version-4-from-outside.md)).
 

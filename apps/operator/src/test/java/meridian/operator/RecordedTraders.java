@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -71,7 +72,7 @@ final class RecordedTraders implements AutoCloseable {
             longestWaitNanos.accumulateAndGet(System.nanoTime() - sentNanos, Math::max);
             trader.outcomes.incrementAndGet();
             if (failure != null) {
-                trader.failures.add(failure);
+                trader.failures.add(failure instanceof CompletionException ? failure.getCause() : failure);
             }
         });
     }

@@ -201,7 +201,8 @@ public final class Consensus implements Duty {
             observeTimeline(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             if (ratis.leads() && ratis.term() == own.term() && !continuity.hasDecided(own.term())) {
-                continuity.decide(own, survey::reportsSince, leadership.inTouch(), nowNanos);
+                boolean promoted = applier.timelines().beginsAfter(applier.sequence());
+                continuity.decide(own, survey::reportsSince, leadership.inTouch(), promoted, nowNanos);
             }
             peers.forks().review(own.membership().voters());
             // A disk of another history would be counted as one that has its data, and its log might become the floor.

@@ -97,8 +97,14 @@ final class Continuity {
      *
      * @param reportsSince each peer's newest answer to a question put at or after a time
      * @param inTouch the newest answers, however old, of the peers that can be expected to answer again
+     * @param promoted whether a promotion's timeline has yet to begin. Its members may have been in the old one all along
      */
-    void decide(Report own, LongFunction<List<Report>> reportsSince, List<Report> inTouch, long nowNanos) {
+    void decide(
+            Report own,
+            LongFunction<List<Report>> reportsSince,
+            List<Report> inTouch,
+            boolean promoted,
+            long nowNanos) {
         if (own.term() != ledTerm) {
             ledTerm = own.term();
             ledSinceNanos = nowNanos;
@@ -111,8 +117,9 @@ final class Continuity {
                 .filter(peer -> own.membership().contains(peer.id()) && !heardIds.contains(peer.id()))
                 .toList();
         boolean givenUp = heard.stream().anyMatch(report -> report.is(Flag.OVERRIDDEN));
-        boolean goesOn =
-                !givenUp && own.membership().meetsEveryMajority(ids(heard, report -> report.is(Flag.IN_TIMELINE)));
+        boolean goesOn = !givenUp
+                && !promoted
+                && own.membership().meetsEveryMajority(ids(heard, report -> report.is(Flag.IN_TIMELINE)));
         // A peer that was not in the timeline may have been overridden since. Any peer may yet show that the timeline
         // goes on.
         if (awaited.stream().allMatch(peer -> goesOn && peer.is(Flag.IN_TIMELINE))

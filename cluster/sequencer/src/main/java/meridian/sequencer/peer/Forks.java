@@ -104,7 +104,17 @@ public final class Forks {
     }
 
     private List<Integer> atOddsWithEachOther() {
-        return ids(peer -> peers.stream().anyMatch(other -> other.history().forksFrom(peer.history())));
+        List<Peer> standing = peers.stream()
+                .filter(peer -> !isLosingPromotion(peer.history()))
+                .toList();
+        return ids(peer -> standing.contains(peer)
+                && standing.stream().anyMatch(other -> other.history().forksFrom(peer.history())));
+    }
+
+    /** It has no record of its own, and this member has taken another way since that peer greeted it. */
+    private boolean isLosingPromotion(HistoryEnd theirs) {
+        return theirs.timelines().beginsAfter(theirs.sequence())
+                && roll.history().forksFrom(theirs);
     }
 
     private List<Integer> awaited() {
