@@ -415,6 +415,9 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
 - [BC2](bugs/BC2-a-notice-of-loss-that-never-arrives-is-used-up.md) A notice of lost history that never arrives is used up
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
+- [BW1](bugs/BW1-a-step-of-all-clocks-shuts-keys-out.md) A step of all clocks shuts web keys out for up to 45 s
+- [BW2](bugs/BW2-a-socket-order-waits-without-risk-replicas.md) An order on a new WebSocket waits 10 s while no risk replica runs
+- [BW3](bugs/BW3-a-stop-cannot-be-amended-with-its-own-terms.md) An amendment is refused if it repeats a stop's own terms
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design

@@ -17,7 +17,7 @@ Only a promotion can name witnesses without the word of the old ones, and both t
 If the site leads but has no majority of the witnesses, and no majority answers, the command first has its sequencers take no input. It then promotes the site as usual. They take input again after two minutes if it does not.
 The leader could instead have begun a promotion's timeline in its running log. Release 0.4.0 would number that entry differently, so it would have needed a new cluster version.
 
-Its test then failed once in a full build. The stream had no `TimelineStarted` after the promotion, because the members had been in the old timeline all along, so the witnesses never changed. A leader now always begins a timeline that a promotion has named. No test forces that race.
+Its test then failed once in a full build. The stream had no `TimelineStarted` after the promotion, because the members had been in the old timeline all along, so the witnesses never changed. A leader now always begins a timeline that a promotion has named. No test forces that race. By reading, a change of leader at that moment can begin a second, needless timeline.
 
 ## Test
 
