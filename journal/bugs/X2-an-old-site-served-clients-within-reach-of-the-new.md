@@ -1,6 +1,6 @@
 # X2: An old site served clients although it could reach the promoted one
 
-Status: partly fixed. The outsider's `promotion-2`, which has the scene again, has not passed yet.
+Status: partly fixed. A site that is wholly cut off still confirms orders. The outsider's `promotion-2`, which has the scene again, passed once at cbe3f089 on 16 processors.
 
 Found by: the outsider's `promotion-2` ([471](../471-checking-cluster-version-4-from-outside.md)).
 
