@@ -1,6 +1,6 @@
 # MG1: The cancel timer slept through an outage
 
-Status: partly fixed. An order's own expiry is still late by an outage that was not measured.
+Status: fixed.
 
 Found by: the outside test of margin.
 
@@ -18,12 +18,16 @@ Once cluster version 5 is final, the leader says in `TimelineStarted` whether it
 
 The first form of this fix ended the timers at every new timeline. That broke the other half of the promise, by which no order is cancelled sooner.
 
-An order's own expiry still goes by venue time, and so is late by whatever that has missed. Ending those too would cancel every day order at each restart.
+The record also says how far venue time may be behind: by a majority's clocks if they agree, and otherwise by the latest. The orders that are open then expire that much sooner.
+Ticks carry a byte until the clocks have set venue time, and the first empty one puts the expiries back.
+
+Three simpler forms were weighed. Ending every expiry would cancel all day orders. Moving them for good would count the outage twice after `accept-time`. The core cannot tell that step from a further outage, so it needs the tick.
 
 ## Test
 
-`AfterAnOutageTest.itsTimerRunsOutEarlyOnlyIfTheOutageWasNotMeasured`, in `core/scenarios`, and `IntakeTest.aTimelineSaysWhetherTheClocksHaveFailedToMeasureTheOutage`.
+`AfterAnOutageTest.itsTimerRunsOutEarlyOnlyIfTheOutageWasNotMeasured`, and the two tests after it, in `core/scenarios`. `IntakeTest` has `aTimelineSaysWhetherTheClocksHaveFailedToMeasureTheOutage` and `itSaysHowMuchMayBeMissingUntilTheClocksAgree`.
 
 ## Cost
 
 An outage that the clocks could not measure cancels the orders under a timer, even if it was shorter than the timer.
+While no majority of clocks agrees, an older order can expire early by as much as they differ. Nobody can then know which is right, and a cancel does less harm than a late fill.

@@ -1,6 +1,6 @@
-# RC6: An order gets `DeadlinePassed` before its deadline
+# RC6: An order got `DeadlinePassed` before its deadline
 
-Status: open.
+Status: fixed.
 
 Found by: the check of recorded requests, at 24bad843.
 
@@ -10,23 +10,21 @@ A session resumed for the first time in a new timeline, and at once sent a new o
 
 ## Cause
 
-For a second after such a login, `ResentRequests` takes an order for old unless its deadline is 1.5 s after some moment since the login.
+For a second after such a login, `ResentRequests` took an order for old unless its deadline was 1.5 s after some moment since the login, and overwrote the deadline.
 
 ## Fix
 
-There is none yet. These were reasoned through, and not built:
+The front end now negates the deadline, which older rules reject as before. From cluster version 5 the core judges it.
 
-- *Accept it.* Suppose that venue time has missed an outage, and a client made an order 3.5 s into it, with the usual deadline. Resent unmarked, that has the same bytes after the same login. It could be any age, and would execute.
-- *Trust a client that names its timeline to mark its old orders.* The manual promises the guard to every client that fails to, so such a program would begin to have late orders executed.
-- *Drop the guard when venue time has missed nothing.* Only wall clocks say so, and they are what the guard doubts.
-- *Give another reason.* A front end can cause only `Overloaded`, which is no truer. A reason of its own needs a new value in the schema and the core, and clients that know it. That is the sound way left.
+If a majority of clocks has measured the outage, the deadline means what it says, and the order is accepted. One whose deadline is within the timeline's first 1.5 s still counts as old, so an order that was on its way is refused even if every clock is wrong.
+If the outage was not measured, the same bytes could be an order of any age. It is then rejected with `VenueRestarted`, and so is any order of an earlier login whose deadline has not passed.
 
-The order is rejected and never executes. Send it again after a second, or use the deadline of 1.5 s that the manual gives, or 0.
+A true reason alone would have gone on refusing clients that follow the manual. Dropping the guard altogether would have executed orders after an outage that venue time had missed.
 
 ## Test
 
-`TimelineTest.soIsOneWithAnUnusualDeadline` in `frontend/orders` is expected to fail.
+`TimelineTest.soIsOneWithAnUnusualDeadline` and `whichIsToldTheTrueReasonIfTheOutageWasNotMeasured` in `frontend/orders`, and the core's `AfterAnOutageTest.anOrderOfAnEarlierLoginIsNotToldThatItsDeadlineHasPassed`.
 
 ## Cost
 
-None.
+A program that retries after `DeadlinePassed` should do so after `VenueRestarted` too. A client that resends an order with a long deadline unmarked, against the manual, can have it executed in the next timeline, though only before that deadline.

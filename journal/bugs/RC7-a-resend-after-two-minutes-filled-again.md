@@ -1,6 +1,6 @@
 # RC7: A resend after two minutes was filled again
 
-Status: partly fixed. A resend makes a second order once its tag is two minutes old and is not among [those that its session keeps](../../docs/tags.md#tags).
+Status: partly fixed. A request that is made afresh makes a second order once its tag is five minutes old and is not among [those that its session keeps](../../docs/tags.md#tags).
 
 Found by: the outside test of the whole cluster under faults, and before that as X16.
 
@@ -14,12 +14,23 @@ The core forgot each tag two minutes after its order had ended.
 
 ## Fix
 
-Once cluster version 5 is final, each session's last 4,096 such tags are kept with no limit of time. [Journal 740](../740-keeping-tags-for-a-stalled-client.md) has the options, and the limits that remain.
+From cluster version 5, every tag outlives its order by the five minutes that were first promised. When there is no place for that, the new order is refused.
+Once the version is final, each session's last 4,096 older tags are also kept with no limit of time. [Journal 740](../740-keeping-tags-for-a-stalled-client.md) has the options.
+
+## Why the rest cannot be mended in the core
+
+A resend that shows its age is refused however old it is. A binary one has its client order ID, a copied web request its timestamp, and a FIX one its OrigSendingTime or TransactTime.
+One that is signed or dated afresh has the very bytes of a new order. To refuse it the venue must know every tag ever used, and at 10,000 orders a second the texts alone come to 27 GB a day.
+
+Any smaller memory gives two different pasts the same state, and must then either repeat an order or refuse a new one. A Bloom filter fills up, and in the end refuses everything. Demanding that tags rise would refuse random ones, such as UUIDs.
 
 ## Test
 
-`TagsTest.aStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders` and `whenTheVenueCanKeepNoMoreTheSessionWithMostLosesItsOldest`.
+`TagsTest.aBusySessionsTagLastsFiveMinutes`, `aStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders` and `whenTheVenueCanKeepNoMoreTheSessionWithMostLosesItsOldest`. `itLastsForEver` is expected to fail.
 
 ## Cost
 
-A program can no longer use a tag or a ClOrdID again after two minutes. The kept tags take up to 1.6% of a replica's heap.
+A program can no longer use a tag or a ClOrdID again. The kept tags take up to 1.6% of a replica's heap.
+
+Newer tags may now take two fifths of the room, where they had a quarter. The default heap sustains 14,300 tagged orders a second instead of 22,000, and 10,700 from one account instead of 16,000.
+At a steady 10,000 it has room for 1.7 million open orders instead of two million.

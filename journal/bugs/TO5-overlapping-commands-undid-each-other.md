@@ -1,6 +1,6 @@
 # TO5: `resume --all` opened a book that had just been halted
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the second outside test of the operator's tools.
 
@@ -16,8 +16,8 @@ Each command read the state, and later sent a request that rested on it with no 
 
 `set-limits` sends 0 for what stays. From cluster version 5, `resume --all` names the status that it expects, and the two amendments name the terms that stay. On a venue with an earlier version those three commands still send their old requests.
 
-One case is left. A ceiling can be so high that the largest quantity must fall. `set-limits --max-price` works that quantity out from what it has read, and sends it, which undoes a lower one that another operator has set meanwhile. The command prints the result. A fix needs a `SetLimits` that can only lower a limit.
+A ceiling can be so high that the largest quantity must fall. `set-limits --max-price` works that quantity out from what it has read, and so undid a lower one that another operator had set meanwhile. From version 5 it sends that quantity with `keepsLowerQuantity`.
 
 ## Test
 
-`OverlappingCommandsTest`, and `VenueCommandsTest.setLimitsSendsOnlyWhatItChanges`. `ListingTermsTest.raisingTheCeilingKeepsAQuantityThatAnotherOperatorHasLoweredMeanwhile` shows the case that is left, and is expected to fail.
+`OverlappingCommandsTest`, and `VenueCommandsTest.setLimitsSendsOnlyWhatItChanges`. `ListingTermsTest.raisingTheCeilingKeepsAQuantityThatAnotherOperatorHasLoweredMeanwhile` has the last case.

@@ -166,6 +166,7 @@
       <validValue name="BookCrossed" sinceVersion="4">83</validValue>
       <validValue name="Replayed" sinceVersion="4">84</validValue>
       <validValue name="TooManySubAccounts" sinceVersion="4">100</validValue>
+      <validValue name="VenueRestarted" sinceVersion="5">101</validValue>
     </enum>
     <enum name="LogonBar" encodingType="uint8" sinceVersion="5">
       <validValue name="None" sinceVersion="5">0</validValue>
@@ -562,6 +563,7 @@
     <field name="maxPrice" id="3" type="int64"/>
     <field name="maxQuantity" id="4" type="int64"/>
     <field name="maxOpenInterest" id="5" type="int64"/>
+    <field name="keepsLowerQuantity" id="6" type="Flag" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="AmendInstrument" id="43" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -723,6 +725,7 @@
     <field name="clusterId" id="4" type="int64"/>
     <field name="witnesses" id="5" type="NodeIds" sinceVersion="4"/>
     <field name="unmeasured" id="6" type="Flag" sinceVersion="5"/>
+    <field name="missedNanos" id="7" type="int64" sinceVersion="5"/>
   </sbe:message>
   <!-- From each sequencer and relay. The venue cannot do with fewer nodes of the writer's kind than the quorum. -->
   <sbe:message name="DiskReport" id="73" sinceVersion="3">

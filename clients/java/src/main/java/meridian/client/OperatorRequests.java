@@ -26,6 +26,7 @@ import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.FinaliseVersionEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsEncoder;
 import meridian.protocol.sbe.FundInsuranceEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
@@ -325,12 +326,19 @@ public abstract class OperatorRequests {
     /** Raises a book's price ceiling, and changes its other limits either way. A limit of 0 stays as it is. */
     public CompletableFuture<Response.Done> setLimits(
             int instrumentId, long maxPrice, long maxQuantity, long maxOpenInterest) {
+        return setLimits(instrumentId, maxPrice, maxQuantity, maxOpenInterest, false);
+    }
+
+    /** The same, but the largest quantity can be told only to fall. That needs cluster version 5. */
+    public CompletableFuture<Response.Done> setLimits(
+            int instrumentId, long maxPrice, long maxQuantity, long maxOpenInterest, boolean keepsLowerQuantity) {
         return call(buffer -> new SetLimitsEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .instrumentId(int16(instrumentId))
                 .maxPrice(maxPrice)
                 .maxQuantity(maxQuantity)
-                .maxOpenInterest(maxOpenInterest));
+                .maxOpenInterest(maxOpenInterest)
+                .keepsLowerQuantity(keepsLowerQuantity ? Flag.Yes : Flag.No));
     }
 
     /**

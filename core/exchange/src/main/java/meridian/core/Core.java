@@ -162,8 +162,15 @@ public final class Core extends ExchangeView implements RecordHandler {
             case LOGIN -> nodeRecords.onLogin(writerId);
             case LOGOUT -> admin.members().onLogout(writerId);
             case SERVICE -> onService(writerId);
-            case TICK -> trading.onTick();
+            case TICK -> onTick();
         }
+    }
+
+    private void onTick() {
+        if (input.length() == 0) {
+            timelineChange.onTimeCaughtUp();
+        }
+        trading.onTick();
     }
 
     /** When this later record comes, nothing will read it: only its time passes, and a request gets its outcome. */

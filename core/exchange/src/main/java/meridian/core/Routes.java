@@ -291,11 +291,12 @@ final class Routes {
                 SetFeedsDecoder.BLOCK_LENGTH,
                 new SetFeedsDecoder()::wrap,
                 markets::onSetFeeds);
-        operator(
+        routeExtended(
                 SetLimitsDecoder.TEMPLATE_ID,
+                SetLimitsDecoder.keepsLowerQuantityEncodingOffset(),
                 SetLimitsDecoder.BLOCK_LENGTH,
-                new SetLimitsDecoder()::wrap,
-                markets::onSetLimits);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new SetLimitsDecoder()::wrap), markets::onSetLimits));
         routeExtended(
                 SetInstrumentStatusDecoder.TEMPLATE_ID,
                 SetInstrumentStatusDecoder.expectedStatusEncodingOffset(),

@@ -34,6 +34,7 @@ final class TimelineChange {
         if (!input.isWhole(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.witnessesEncodingOffset())) {
             state.version.noteRefused(state.venue.sequence());
         } else if (started.timelineId() != 0 && started.timelineId() != state.timelines.currentId()) {
+            onTimeCaughtUp(); // The new timeline says afresh what has been missed.
             state.timelines.begin(started.timelineId(), started.causeRaw(), state.venue);
             onTimelineStarted();
             if (started.causeRaw() == TimelineCause.Promoted.value()
@@ -44,6 +45,14 @@ final class TimelineChange {
         }
     }
 
+    /** Venue time has been set by a majority of clocks, now or earlier. */
+    void onTimeCaughtUp() {
+        if (state.timelines.behindNanos() != 0) {
+            state.expiries.putBack();
+            state.timelines.noteCaughtUp(state.venue.nowNanos());
+        }
+    }
+
     /** Everything that ends with a timeline ends here. */
     private void onTimelineStarted() {
         admin.members().onTimelineStarted();
@@ -51,8 +60,23 @@ final class TimelineChange {
                 id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
         admin.firms().onTimelineStarted();
-        if (input.holds(TimelineStartedDecoder.BLOCK_LENGTH) && started.unmeasured() == Flag.Yes) {
+        if (input.holds(TimelineStartedDecoder.BLOCK_LENGTH)) {
+            allowForTheOutage();
+        }
+    }
+
+    private void allowForTheOutage() {
+        if (started.unmeasured() == Flag.Yes) {
             state.timers.runOutBefore(state.venue.nowNanos());
+        }
+        if (state.version.finalised() < 5) {
+            return;
+        }
+        if (started.unmeasured() == Flag.No) {
+            state.timelines.noteMeasured();
+        } else if (started.unmeasured() == Flag.Yes) {
+            state.timelines.noteMissed(started.missedNanos());
+            state.expiries.bringForward();
         }
     }
 }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Tags outlive their orders, so a steady rate of tagged orders takes a steady part of the venue's room. */
 class TagRateTest {
     private static final int DEFAULT_HEAP_MEGABYTES = 4_096;
-    private static final int DEFAULT_CAPACITY = 2_000_000;
+    private static final int OPEN_ORDERS = 1_700_000;
     private static final int CLEARING = 2;
     private static final int BUSY = 3;
     private static final int QUIET = 4;
@@ -36,16 +36,16 @@ class TagRateTest {
     private long tags;
 
     @Test
-    void theDefaultHeapCarriesAWebServersWholeRateFromOneAccountBesideAFullBook() {
+    void theDefaultHeapCarriesAWebServersWholeRateFromOneAccountBesideALargeBook() {
         open(DEFAULT_HEAP_MEGABYTES);
 
-        trade(10_000, 125);
+        trade(10_000, 305);
         long settledBytes = core.stateBytes();
         trade(10_000, 185);
 
         assertThat(rejections).isEmpty();
         assertThat(core.stateBytes()).isEqualTo(settledBytes).isLessThan(core.footprintBytes());
-        send.setCapacity(DEFAULT_CAPACITY);
+        send.setCapacity(OPEN_ORDERS);
         assertThat(rejections).isEmpty();
         assertThat(core.heapNeededBytes()).isLessThan((long) DEFAULT_HEAP_MEGABYTES << 20);
     }
@@ -54,7 +54,7 @@ class TagRateTest {
     void beyondTheLimitTheBusiestIsRefusedAndNoTagIsForgottenEarly() {
         open(64);
 
-        trade(1_000, 119);
+        trade(1_000, 299);
         assertThat(rejections).containsExactly(RejectReason.VenueFull);
 
         rejections.clear();

@@ -19,6 +19,7 @@ import meridian.core.fixture.Trader;
 import meridian.core.view.OwnOrderView;
 import meridian.core.view.OwnOrders;
 import meridian.core.view.SessionView;
+import meridian.protocol.Channel;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -32,6 +33,7 @@ import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TagsTest {
     private static final long SECOND = 1_000_000_000;
@@ -217,7 +219,7 @@ class TagsTest {
         bob.sells(10).at(100);
         alice.buys(5).tagged("a").atMarket();
         long orderId = exchange.send.sequence();
-        tickFor(125);
+        tickFor(305);
         exchange.goOnBesideACopy();
         for (int count = 0; count <= 4_096; count++) {
             alicesOther
@@ -226,7 +228,7 @@ class TagsTest {
                     .tagged("b" + count)
                     .at(99);
         }
-        tickFor(250);
+        tickFor(610);
         exchange.goOnBesideACopy();
 
         alice.buys(5).tagged("a").atMarket();
@@ -234,6 +236,34 @@ class TagsTest {
         alice.hears("rejected: DuplicateTag " + orderId);
         assertThat(tagged(exchange.core, "b0")).isNull();
         assertThat(tagged(exchange.core, "b1")).isNotNull();
+    }
+
+    @Test
+    void aBusySessionsTagLastsFiveMinutes() {
+        expectADuplicateAfterOtherOrdersAnd(300);
+    }
+
+    @Test
+    @ExpectedToFail(value = "RC7: no bounded memory holds every tag for ever", withExceptions = AssertionError.class)
+    void itLastsForEver() {
+        expectADuplicateAfterOtherOrdersAnd(305);
+    }
+
+    private void expectADuplicateAfterOtherOrdersAnd(int seconds) {
+        for (int count = 0; count <= 4_096; count++) {
+            alice.buys(1)
+                    .with(TimeInForce.ImmediateOrCancel)
+                    .tagged("a" + count)
+                    .at(99);
+        }
+        tickFor(seconds);
+
+        alice.buys(1).tagged("a0").at(99);
+
+        assertThat(exchange.heard(Channel.RESPONSE, alice.session()))
+                .singleElement()
+                .asString()
+                .contains("DuplicateTag");
     }
 
     /** A heap of 1 MB keeps 102. */
@@ -245,7 +275,7 @@ class TagsTest {
         }
         exchange.send.alive(Sender.NODE, 2, 1);
 
-        tickFor(125);
+        tickFor(305);
 
         assertThat(Stream.of("a", "b8", "b9").filter(tag -> tagged(exchange.core, tag) != null))
                 .containsExactly("a", "b9");

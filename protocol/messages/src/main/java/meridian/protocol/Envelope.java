@@ -72,10 +72,10 @@ public final class Envelope {
         return field != 0 && request.getLong(offset + field) == 0;
     }
 
-    /** 0 if it has none. */
+    /** 0 if it has none. It is the same whether or not the request is {@link #doubt doubted}. */
     public static long deadline(DirectBuffer request, int offset, int length) {
         int field = deadlineField(request, offset, length);
-        return field == 0 ? 0 : request.getLong(offset + field, LITTLE_ENDIAN);
+        return field == 0 ? 0 : Math.abs(request.getLong(offset + field, LITTLE_ENDIAN));
     }
 
     /** Where the request begins that a {@code FixRequest} or a {@code Once} carries, and by which it is admitted. It is 0 if there is none. */
@@ -164,6 +164,16 @@ public final class Envelope {
         int field = Math.max(deadlineField(request, offset, length), observationField(request, offset, length));
         if (field != 0) {
             request.putLong(offset + field, EXPIRED, LITTLE_ENDIAN);
+        }
+    }
+
+    /** For a request that may be from an earlier timeline. A price expires, and an order's deadline is negated, for the core to judge. */
+    public static void doubt(MutableDirectBuffer request, int offset, int length) {
+        long deadline = deadline(request, offset, length);
+        if (deadline == 0) {
+            expire(request, offset, length);
+        } else {
+            setDeadline(request, offset, -deadline);
         }
     }
 

@@ -10,7 +10,10 @@ public enum RecordKind {
     LOGOUT,
     /** A message from one of the venue's own nodes; the writer is that node's ID. */
     SERVICE,
-    /** Empty. The leader adds one every 100 ms, so that time and long jobs advance on an idle venue. */
+    /**
+     * The leader adds one every 100 ms, so that time and long jobs advance on an idle venue. It is empty, but has one byte for as long as
+     * no majority of clocks has set venue time.
+     */
     TICK;
 
     private static final RecordKind[] BY_CODE = values();

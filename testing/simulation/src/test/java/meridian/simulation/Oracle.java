@@ -176,7 +176,9 @@ final class Oracle implements RecordHandler {
     private static boolean isExpired(byte[] sequenced, byte[] made) {
         byte[] expired = made.clone();
         Envelope.expire(new UnsafeBuffer(expired), 0, expired.length);
-        return Arrays.equals(sequenced, expired);
+        byte[] doubted = made.clone();
+        Envelope.doubt(new UnsafeBuffer(doubted), 0, doubted.length);
+        return Arrays.equals(sequenced, expired) || Arrays.equals(sequenced, doubted);
     }
 
     /** A front end may shed a new order or a replace, and nothing else. */

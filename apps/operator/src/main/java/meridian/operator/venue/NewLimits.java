@@ -8,8 +8,12 @@ import picocli.CommandLine.Option;
 
 /** The terms of a listing that can be changed while it trades, in decimals. */
 public final class NewLimits {
-    /** In the instrument's units. One that is to stay is 0, since somebody else may be changing it. */
-    public record Values(long maxPrice, long maxQuantity, long maxOpenInterest) {}
+    /**
+     * In the instrument's units. One that is to stay is 0, since somebody else may be changing it.
+     *
+     * @param keepsLowerQuantity whether the quantity is only the most that the new ceiling allows
+     */
+    public record Values(long maxPrice, long maxQuantity, long maxOpenInterest, boolean keepsLowerQuantity) {}
 
     @Option(names = "--max-price", description = "It can only rise. Default: as it is.")
     private String maxPrice;
@@ -46,7 +50,8 @@ public final class NewLimits {
         return new Values(
                 maxPrice == null ? 0 : price,
                 maxQuantity == null && quantity == book.maxQuantity() ? 0 : quantity,
-                maxOpenInterest == null ? 0 : openInterest);
+                maxOpenInterest == null ? 0 : openInterest,
+                maxQuantity == null && quantity != book.maxQuantity());
     }
 
     static long valueOr(long otherwise, String term, String text, int decimals) {

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** The command line's defaults and its copy of the limits, held against the core itself. */
@@ -173,9 +172,6 @@ class ListingTermsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "TO5: the quantity that fits a new ceiling is sent with no condition",
-            withExceptions = AssertionError.class)
     void raisingTheCeilingKeepsAQuantityThatAnotherOperatorHasLoweredMeanwhile() {
         Instrument readByBoth = limitsOf(list(1, BTC, USD, BITCOIN + " --max-price 1000000 --max-quantity 1000"));
 
@@ -192,7 +188,8 @@ class ListingTermsTest {
                 .instrumentId((short) asRead.id())
                 .maxPrice(limits.maxPrice())
                 .maxQuantity(limits.maxQuantity())
-                .maxOpenInterest(limits.maxOpenInterest());
+                .maxOpenInterest(limits.maxOpenInterest())
+                .keepsLowerQuantity(limits.keepsLowerQuantity() ? Flag.Yes : Flag.No);
         send(RecordKind.REQUEST, SetLimitsEncoder.BLOCK_LENGTH);
     }
 

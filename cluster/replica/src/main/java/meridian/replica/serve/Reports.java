@@ -117,7 +117,7 @@ record Reports(Core core, Packets answer) {
                     .forEach(timeline -> answer.add(new TimelineReportEncoder())
                             .timeline(TimelineName.of(timeline.id()))
                             .firstSequence(timeline.firstSequence())
-                            .startedAt(timeline.startedNanos())
+                            .startedAt(core.control().startedByTheClocksNanos(timeline))
                             .followsLoss(flag(core.control().followsALoss(timeline))));
         }
     }

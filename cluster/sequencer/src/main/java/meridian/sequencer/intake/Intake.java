@@ -58,6 +58,7 @@ public final class Intake implements LinkHandler {
     private long reign = IngressFrames.NO_REIGN;
     private long reigns;
     private long tickedNanos;
+    private boolean wasUnmeasured;
     private long appendedNanos;
     private long announcedNanos;
     private long cycleNanos;
@@ -186,11 +187,19 @@ public final class Intake implements LinkHandler {
     }
 
     private void appendNext(boolean tick, long nowNanos) {
-        Entry.putHeader(next, finalVersion.getAsInt(), tick, venueClock.timeNanos(nowNanos), venueClock.leadNanos());
+        long timeNanos = venueClock.timeNanos(nowNanos);
+        boolean unmeasured = venueClock.basis() != VenueClock.Basis.AGREEMENT;
+        // Only a tick tells the core that the time now includes the outage, which it would otherwise count twice.
+        boolean hasCaughtUp = wasUnmeasured && !unmeasured;
+        Entry.putHeader(next, finalVersion.getAsInt(), tick || hasCaughtUp, timeNanos, venueClock.leadNanos());
+        if (unmeasured) {
+            Entry.markUnmeasured(next);
+        }
         Entry.seal(next, nextBytes);
         byte[] entry = new byte[nextBytes];
         next.getBytes(0, entry);
         if (append(entry, nowNanos)) {
+            wasUnmeasured = unmeasured;
             if (tick) {
                 tickedNanos = Math.max(tickedNanos + TICK_NANOS, nowNanos - TICK_NANOS / 2);
             }
@@ -200,13 +209,14 @@ public final class Intake implements LinkHandler {
 
     /** No batch has been gathered yet, since the reign began in this very call of {@link #propose}. */
     private void beginTimeline(long nowNanos) {
+        VenueClock.Reading time = venueClock.read(nowNanos);
         if (append(
                 Entry.beginning(
                         finalVersion.getAsInt(),
                         log.timelineToBegin(),
-                        venueClock.timeNanos(nowNanos),
+                        time.nanos(),
                         venueClock.leadNanos(),
-                        venueClock.basis() != VenueClock.Basis.AGREEMENT),
+                        time.missedNanos()),
                 nowNanos)) {
             termOfNewestTimeline = term;
         }

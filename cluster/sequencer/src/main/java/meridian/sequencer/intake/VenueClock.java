@@ -1,6 +1,7 @@
 package meridian.sequencer.intake;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -50,10 +51,13 @@ public final class VenueClock {
 
     private volatile long ownErrorNanos;
     private volatile long refusedStepNanos;
+    /** The offset on which a majority of clocks agrees, or else that of the latest clock, since any of them may be right. */
+    private long latestOffsetNanos;
 
     /** The own clock stands in only until there is anything better. */
     public VenueClock(long ownOffsetNanos) {
         course = Course.steady(ownOffsetNanos);
+        latestOffsetNanos = ownOffsetNanos;
     }
 
     public long timeNanos(long nowNanos) {
@@ -67,6 +71,15 @@ public final class VenueClock {
 
     public Basis basis() {
         return basis;
+    }
+
+    /** @param missedNanos how much of an outage it may lack. It is empty once a majority of clocks has set the time */
+    record Reading(long nanos, OptionalLong missedNanos) {}
+
+    synchronized Reading read(long nowNanos) {
+        long missedNanos = Math.max(0, latestOffsetNanos - course.offsetAt(nowNanos));
+        return new Reading(
+                timeNanos(nowNanos), basis == Basis.AGREEMENT ? OptionalLong.empty() : OptionalLong.of(missedNanos));
     }
 
     /** Until then it may have missed an outage that the clocks could measure. */
@@ -98,11 +111,12 @@ public final class VenueClock {
     }
 
     private void notBefore(long offsetNanos, Basis source, long nowNanos) {
-        if (basis == Basis.OWN_CLOCK || offsetNanos > course.offsetAt(nowNanos)) {
-            course = Course.steady(offsetNanos);
-        }
+        boolean steps = basis == Basis.OWN_CLOCK || offsetNanos > course.offsetAt(nowNanos);
         if (source.compareTo(basis) > 0) {
             basis = source;
+        }
+        if (steps) {
+            course = Course.steady(offsetNanos);
         }
     }
 
@@ -119,6 +133,7 @@ public final class VenueClock {
             follow(median, nowNanos);
         } else {
             refusedStepNanos = 0;
+            latestOffsetNanos = offsets[offsets.length - 1];
             if (basis == Basis.OWN_CLOCK && offsets.length >= Math.max(members, 3)) {
                 course = Course.steady(median); // A new cluster has to begin somewhere.
             }
@@ -138,6 +153,7 @@ public final class VenueClock {
         course = new Course(nowNanos, offsetNanos, Math.min(offsetNanos, agreedNanos));
         leadNanos = offsetNanos - agreedNanos;
         leadIsMeasured = true;
+        latestOffsetNanos = agreedNanos;
         refusedStepNanos = Math.abs(leadNanos) > LONGEST_STEP_NANOS ? -leadNanos : 0;
     }
 
@@ -160,8 +176,8 @@ public final class VenueClock {
                             ? "no majority of clocks is waiting to be followed"
                             : "the clocks are behind venue time, which never goes back");
         }
+        basis = Basis.AGREEMENT; // First, so that whoever reads the new time finds its basis too.
         course = Course.steady(course.floorNanos() + stepNanos);
-        basis = Basis.AGREEMENT;
         leadNanos = 0;
         refusedStepNanos = 0;
         return stepNanos;

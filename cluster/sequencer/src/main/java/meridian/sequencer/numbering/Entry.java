@@ -1,5 +1,6 @@
 package meridian.sequencer.numbering;
 
+import java.util.OptionalLong;
 import meridian.platform.Miniature;
 import meridian.protocol.sbe.TimelineStartedEncoder;
 import org.agrona.DirectBuffer;
@@ -16,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * The version is the cluster version that the leader knew to be final. It decides the layout, and how the entry is numbered.
  * An entry that begins a timeline has 2 in place of the tick, and a {@link TimelineStart} in place of the batches. From version 5 it
- * has 3 instead if venue time may have missed the outage.
+ * has 3 instead if venue time may have missed the outage, and then first an i64 that says by how much. A tick is 4 for as long as that may be so.
  */
 public final class Entry {
     public static final int HEADER_BYTES = 22;
@@ -24,6 +25,7 @@ public final class Entry {
 
     private static final byte BEGINS_TIMELINE = 2;
     private static final byte BEGINS_UNMEASURED = 3;
+    private static final byte TICKS_UNMEASURED = 4;
     private static final int TICK = 1;
     private static final int TIME = 2;
     private static final int LEAD = 10;
@@ -38,14 +40,29 @@ public final class Entry {
         entry.putLong(LEAD, leadNanos);
     }
 
+    /** For a header whose time no majority of clocks has set. */
+    public static void markUnmeasured(MutableDirectBuffer entry) {
+        if (ticks(entry) && canSayUnmeasured(version(entry))) {
+            entry.putByte(TICK, TICKS_UNMEASURED);
+        }
+    }
+
+    private static boolean canSayUnmeasured(int version) {
+        return version >= TimelineStartedEncoder.unmeasuredSinceVersion();
+    }
+
+    /** @param missedNanos empty if the clocks have measured the outage */
     public static byte[] beginning(
-            int version, TimelineStart start, long timeNanos, long leadNanos, boolean unmeasured) {
+            int version, TimelineStart start, long timeNanos, long leadNanos, OptionalLong missedNanos) {
         TimelineStart body = start.in(version);
-        UnsafeBuffer entry = new UnsafeBuffer(new byte[HEADER_BYTES + body.bytes()]);
+        boolean unmeasured = missedNanos.isPresent() && canSayUnmeasured(version);
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[startOffset(unmeasured) + body.bytes()]);
         putHeader(entry, version, false, timeNanos, leadNanos);
-        boolean saysSo = unmeasured && version >= TimelineStartedEncoder.unmeasuredSinceVersion();
-        entry.putByte(TICK, saysSo ? BEGINS_UNMEASURED : BEGINS_TIMELINE);
-        body.encode(entry, HEADER_BYTES);
+        entry.putByte(TICK, unmeasured ? BEGINS_UNMEASURED : BEGINS_TIMELINE);
+        if (unmeasured) {
+            entry.putLong(HEADER_BYTES, missedNanos.getAsLong());
+        }
+        body.encode(entry, startOffset(unmeasured));
         seal(entry, entry.capacity());
         return entry.byteArray();
     }
@@ -83,7 +100,24 @@ public final class Entry {
         return entry.getByte(TICK) == BEGINS_TIMELINE || followsUnmeasuredOutage(entry);
     }
 
-    static boolean followsUnmeasuredOutage(DirectBuffer entry) {
+    static TimelineStart timelineStart(DirectBuffer entry) {
+        return TimelineStart.decode(entry, startOffset(followsUnmeasuredOutage(entry)));
+    }
+
+    private static int startOffset(boolean unmeasured) {
+        return HEADER_BYTES + (unmeasured ? Long.BYTES : 0);
+    }
+
+    static OptionalLong missedNanos(DirectBuffer entry) {
+        return followsUnmeasuredOutage(entry) ? OptionalLong.of(entry.getLong(HEADER_BYTES)) : OptionalLong.empty();
+    }
+
+    /** The length of its tick's payload, of which nothing else matters. */
+    static int tickBytes(DirectBuffer entry) {
+        return entry.getByte(TICK) == TICKS_UNMEASURED ? 1 : 0;
+    }
+
+    private static boolean followsUnmeasuredOutage(DirectBuffer entry) {
         return entry.getByte(TICK) == BEGINS_UNMEASURED;
     }
 

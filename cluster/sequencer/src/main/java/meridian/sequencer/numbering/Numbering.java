@@ -1,5 +1,6 @@
 package meridian.sequencer.numbering;
 
+import java.util.OptionalLong;
 import meridian.platform.LoginTickets;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
@@ -68,10 +69,7 @@ public final class Numbering {
         leadNanos = Entry.leadNanos(entry);
         block.begin(sequence + 1, digest);
         if (Entry.beginsTimeline(entry)) {
-            beginTimeline(
-                    Entry.version(entry),
-                    TimelineStart.decode(entry, Entry.HEADER_BYTES),
-                    Entry.followsUnmeasuredOutage(entry));
+            beginTimeline(Entry.version(entry), Entry.timelineStart(entry), Entry.missedNanos(entry));
         } else {
             applyInputs(entry);
         }
@@ -86,16 +84,16 @@ public final class Numbering {
         return finished;
     }
 
-    private void beginTimeline(int version, TimelineStart proposed, boolean unmeasured) {
+    private void beginTimeline(int version, TimelineStart proposed, OptionalLong missedNanos) {
         TimelineStart start = proposed.after(timelines, sequence);
         timelines = timelines.upTo(sequence);
-        DirectBuffer message = start.message(version, timelines.currentId(), sequence, unmeasured);
+        DirectBuffer message = start.message(version, timelines.currentId(), sequence, missedNanos);
         block.inTimeline(start.timelineId()).add(RecordKind.SERVICE, THE_SEQUENCERS, message, 0, message.capacity());
     }
 
     private void applyInputs(DirectBuffer entry) {
         if (Entry.ticks(entry)) {
-            block.add(RecordKind.TICK, THE_SEQUENCERS, entry, 0, 0);
+            block.add(RecordKind.TICK, THE_SEQUENCERS, entry, 0, Entry.tickBytes(entry));
         }
         for (int batch = Entry.HEADER_BYTES; batch < entry.capacity(); batch += Batch.length(entry, batch)) {
             if (isFirstCopy(Batch.submitter(entry, batch), Batch.number(entry, batch))) {

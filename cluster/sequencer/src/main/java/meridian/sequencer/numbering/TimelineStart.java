@@ -2,6 +2,7 @@ package meridian.sequencer.numbering;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -68,7 +69,7 @@ public record TimelineStart(long timelineId, long clusterId, TimelineCause cause
     }
 
     /** The payload of the timeline's first record, in the entry's cluster version, given where its parent ends. */
-    DirectBuffer message(int version, long parentId, long parentLastSequence, boolean unmeasured) {
+    DirectBuffer message(int version, long parentId, long parentLastSequence, OptionalLong missedNanos) {
         UnsafeBuffer message = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + TimelineStartedEncoder.BLOCK_LENGTH]);
         TimelineStartedEncoder started = new TimelineStartedEncoder()
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
@@ -76,7 +77,8 @@ public record TimelineStart(long timelineId, long clusterId, TimelineCause cause
                 .parentId(parentId)
                 .cause(cause(parentId, parentLastSequence))
                 .clusterId(clusterId)
-                .unmeasured(unmeasured ? Flag.Yes : Flag.No);
+                .unmeasured(missedNanos.isPresent() ? Flag.Yes : Flag.No)
+                .missedNanos(missedNanos.orElse(0));
         for (int i = 0; i < witnesses.size(); i++) {
             started.witnesses(i, witnesses.get(i).shortValue());
         }

@@ -266,14 +266,44 @@ class IntakeTest implements ReplicatedLog {
 
         new Intake(this, clock, () -> version, INTERVAL_NANOS).propose(1_000);
 
-        Block first = numbering.apply(new UnsafeBuffer(log.get(0)));
-        assertThat(new TimelineStartedDecoder()
-                        .wrapAndApplyHeader(
-                                first.buffer(),
-                                Block.HEADER_BYTES + Block.RECORD_HEADER_BYTES,
-                                new MessageHeaderDecoder())
-                        .unmeasured())
-                .isEqualTo(unmeasured);
+        assertThat(startedBy(log.get(0)).unmeasured()).isEqualTo(unmeasured);
+    }
+
+    @Test
+    void itSaysHowMuchMayBeMissingUntilTheClocksAgree() {
+        VenueClock clock = new VenueClock(0);
+        clock.onStamped(0, 0, 0);
+        clock.adjust(45_000_000_000L, new long[] {46_000_000_000L}, 3, 0);
+        timelineToBegin = new TimelineStart(7, 99, TimelineCause.ColdStart);
+        log.clear();
+        Intake leader = new Intake(this, clock, () -> 5, INTERVAL_NANOS);
+
+        leader.propose(1_000);
+        assertThat(startedBy(log.get(0)).missedNanos()).isEqualTo(46_000_000_000L);
+
+        timelineToBegin = null;
+        assertThat(bytesOfNextTick(leader, 1_000_000_000L)).isOne();
+        clock.adjust(45_000_000_000L, new long[] {45_000_000_000L}, 3, 1_000_000_000L);
+        assertThat(bytesOfNextTick(leader, 2_000_000_000L)).isZero();
+    }
+
+    private TimelineStartedDecoder startedBy(byte[] entry) {
+        Block first = numbering.apply(new UnsafeBuffer(entry));
+        return new TimelineStartedDecoder()
+                .wrapAndApplyHeader(
+                        first.buffer(), Block.HEADER_BYTES + Block.RECORD_HEADER_BYTES, new MessageHeaderDecoder());
+    }
+
+    private int bytesOfNextTick(Intake leader, long atNanos) {
+        committed = log.size();
+        leader.propose(atNanos);
+        Block block = numbering.apply(new UnsafeBuffer(log.get(log.size() - 1)));
+        List<Integer> lengths = new ArrayList<>();
+        new RecordCursor()
+                .open(block, block.firstSequence())
+                .deliver(
+                        (number, time, kind, writerId, payload, offset, length) -> lengths.add(length), Long.MAX_VALUE);
+        return lengths.get(0);
     }
 
     private void commitAll() {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
@@ -193,8 +194,8 @@ class NumberingTest {
 
     @Test
     void noNodeCanBeginATimeline() {
-        DirectBuffer forged =
-                new TimelineStart(11, 99, TimelineCause.ColdStart).message(ClusterVersions.FIRST, 0, 0, false);
+        DirectBuffer forged = new TimelineStart(11, 99, TimelineCause.ColdStart)
+                .message(ClusterVersions.FIRST, 0, 0, OptionalLong.empty());
         Batch batch = batch(1, 1, new Input(SERVICE, 0, 0, 0));
         batch.add(SERVICE, 30, 0, 0, forged, 0, forged.capacity());
 
@@ -208,7 +209,7 @@ class NumberingTest {
                         timelineId, 99, recordsGivenUp ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart),
                 0,
                 0,
-                false)));
+                OptionalLong.empty())));
         assertThat(block.count()).isOne();
         assertThat(block.timelineId()).isEqualTo(timelineId);
         var started = new TimelineStartedDecoder()

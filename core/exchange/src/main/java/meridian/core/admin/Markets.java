@@ -15,6 +15,7 @@ import meridian.core.state.Venue;
 import meridian.core.store.DenseTable;
 import meridian.core.wire.Feed;
 import meridian.core.wire.Input;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetDecoder;
@@ -170,8 +171,13 @@ public final class Markets {
         if (refusal != null) {
             return refusal;
         }
+        if (!Input.isValid(request.keepsLowerQuantity(), Flag.SBE_UNKNOWN)) {
+            return RejectReason.InvalidField;
+        }
+        boolean quantityStays = request.maxQuantity() == 0
+                || (request.keepsLowerQuantity() == Flag.Yes && request.maxQuantity() > book.maxQuantity());
         long price = request.maxPrice() == 0 ? book.maxPrice() : request.maxPrice();
-        long quantity = request.maxQuantity() == 0 ? book.maxQuantity() : request.maxQuantity();
+        long quantity = quantityStays ? book.maxQuantity() : request.maxQuantity();
         long openInterest = request.maxOpenInterest() == 0 ? book.maxOpenInterest() : request.maxOpenInterest();
         refusal = checkLimits(book, book.tickSize(), book.lotSize(), price, quantity, openInterest);
         if (refusal == null) {

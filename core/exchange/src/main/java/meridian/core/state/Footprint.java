@@ -167,9 +167,9 @@ public final class Footprint extends DenseTable {
         return state.positions.count() + state.balances.inOtherAssets();
     }
 
-    /** Tags outlive their orders, so they get only a quarter of the room. As that fills, whoever has most is refused first. */
+    /** Tags outlive their orders, so they get only two fifths of the room. As that fills, whoever has most is refused first. */
     public boolean fitsTag(int ofAccount) {
-        long places = room() / (4 * TAG_BYTES);
+        long places = room() / (activeVersion >= 5 ? TAG_BYTES * 5 / 2 : TAG_BYTES * 4);
         int tags = state.tags.count();
         return ofAccount < 3 * (places - tags)
                 && (tags < get(ROW, MOST_TAGS) || bytes() + TAG_BYTES <= room() * 14 / 16);

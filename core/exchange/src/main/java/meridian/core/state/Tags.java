@@ -21,8 +21,8 @@ import meridian.protocol.sbe.TimeInForce;
  * It keeps what became of its order, which is all that a client who has lost an outcome can ask for.
  */
 public final class Tags extends PooledTable {
-    /** Twice as long as a copy of a request can stay good, in the web API or over FIX. */
-    private static final long KEPT_NANOS = 120_000_000_000L;
+    private static final long QUEUED_NANOS = 300_000_000_000L;
+    private static final long QUEUED_NANOS_IN_VERSION_4 = 120_000_000_000L;
 
     private static final int FORGOTTEN_PER_TICK = 10_000;
 
@@ -137,7 +137,8 @@ public final class Tags extends PooledTable {
     public void end(Order order) {
         int row = checkUnlessTrusting(order.tag());
         invariant(orderId(row) == order.id(), "an order leads to its own tag");
-        set(row, DUE, state.storage.runningNanos(state.venue.nowNanos()) + KEPT_NANOS);
+        long queuedNanos = state.version.active() >= 5 ? QUEUED_NANOS : QUEUED_NANOS_IN_VERSION_4;
+        set(row, DUE, state.storage.runningNanos(state.venue.nowNanos()) + queuedNanos);
         set(row, PLACE, (newest == NONE ? lastKeptPlace : get(checkUnlessTrusting(newest), PLACE)) + 1);
         set(row, PRICE, order.price());
         set(row, FILLED, order.filled());

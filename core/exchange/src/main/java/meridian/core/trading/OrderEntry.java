@@ -9,6 +9,7 @@ import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
+import meridian.core.state.Timelines;
 import meridian.core.state.Venue;
 import meridian.core.state.Version;
 import meridian.core.wire.Breach;
@@ -30,11 +31,13 @@ public final class OrderEntry {
     private static final int MAX_REDUCE_ONLY = 100;
 
     private static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
+    private static final long USUAL_LIFETIME_NANOS = 1_500_000_000;
 
     final StopEntry stops;
 
     private final Venue venue;
     private final Version version;
+    private final Timelines timelines;
     private final Instruments instruments;
     private final OpenOrders openOrders;
     private final Footprint footprint;
@@ -50,6 +53,7 @@ public final class OrderEntry {
     OrderEntry(State state, Risk risk, Matching matching, Cancels cancels, Responses responses) {
         this.venue = state.venue;
         this.version = state.version;
+        this.timelines = state.timelines;
         this.instruments = state.instruments;
         this.openOrders = state.openOrders;
         this.footprint = state.footprint;
@@ -205,11 +209,24 @@ public final class OrderEntry {
     }
 
     RejectReason tooLate(long deadlineNanos) {
-        return breach.of(RejectReason.DeadlinePassed, deadlineNanos, venue.nowNanos());
+        boolean saysWhy = version.active() >= 5;
+        long dueNanos = saysWhy ? Math.abs(deadlineNanos) : deadlineNanos;
+        return saysWhy && venue.nowNanos() <= dueNanos
+                ? RejectReason.VenueRestarted
+                : breach.of(RejectReason.DeadlinePassed, dueNanos, venue.nowNanos());
     }
 
     boolean isLate(Ticket ticket, long deadlineNanos) {
-        return deadlineNanos != 0 && (venue.nowNanos() > deadlineNanos || ticket.session.isOutdated());
+        return deadlineNanos != 0
+                && ((venue.nowNanos() > deadlineNanos && !holdsThoughDoubted(-deadlineNanos))
+                        || ticket.session.isOutdated());
+    }
+
+    /** A front end negates the deadline of an order that may be older than the timeline. Only a measured outage lets that be judged. */
+    private boolean holdsThoughDoubted(long deadlineNanos) {
+        return venue.nowNanos() <= deadlineNanos
+                && timelines.isMeasured()
+                && deadlineNanos - USUAL_LIFETIME_NANOS >= timelines.startedNanos(timelines.current());
     }
 
     /** A closing order stays near the mark, so that any healthy account can afford it. */

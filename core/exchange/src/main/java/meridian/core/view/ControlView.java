@@ -62,6 +62,11 @@ public final class ControlView {
                 .toList();
     }
 
+    /** Unlike the time of its first record, this includes any outage that venue time had missed. */
+    public long startedByTheClocksNanos(TimelineView timeline) {
+        return timelines.startedByTheClocksNanos(timeline.number());
+    }
+
     public boolean followsALoss(TimelineView timeline) {
         return timelines.followsALoss(timeline.number());
     }

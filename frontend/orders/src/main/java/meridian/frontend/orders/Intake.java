@@ -130,10 +130,10 @@ final class Intake {
         return scratch;
     }
 
-    /** Returns a copy at offset 0 that the sequence will find too old. */
-    DirectBuffer expired(DirectBuffer request, int offset, int length) {
+    /** Returns a copy at offset 0 that says that it may be from an earlier timeline. */
+    DirectBuffer doubted(DirectBuffer request, int offset, int length) {
         scratch.putBytes(0, request, offset, length);
-        Envelope.expire(scratch, 0, length);
+        Envelope.doubt(scratch, 0, length);
         return scratch;
     }
 

@@ -99,7 +99,7 @@ final class LiveSession {
             timedSinceNanos = intake.timer().start();
         }
         if (resent != null && resent.isOld(request, offset, length, clientOrderId - flow.unanswered(), intake)) {
-            flow.onRequest(intake.expired(request, offset, length), 0, length);
+            flow.onRequest(intake.doubted(request, offset, length), 0, length);
         } else {
             flow.onRequest(request, offset, length);
         }

@@ -244,7 +244,9 @@ final class SteppedVenue implements Clock {
                 0,
                 Messages.of(
                         new TimelineStartedEncoder(),
-                        started -> started.timelineId(0xA000 + ++timelines).cause(cause)));
+                        started -> started.timelineId(0xA000 + ++timelines)
+                                .cause(cause)
+                                .unmeasured(unmeasuredMillis > 0 ? Flag.Yes : Flag.No)));
     }
 
     /** Replicas that agree keep one copy of a response between them, so that a long test fits in memory. */

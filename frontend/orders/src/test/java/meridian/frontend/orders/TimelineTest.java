@@ -23,14 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody resumes across lost history (U3), and no deadline or price outlives its timeline (D28). */
 class TimelineTest {
     private static final String FIRST_TIMELINE = "000000A001";
     private static final int OPERATOR = 50;
 
-    private final SteppedVenue venue = new SteppedVenue();
+    private final SteppedVenue venue = SteppedVenue.onTheNewestVersion();
 
     TimelineTest() {
         venue.depositGold();
@@ -154,7 +153,8 @@ class TimelineTest {
         venue.runMillis(20);
 
         assertThat(alice.failure).isNull();
-        assertThat(alice.count(RejectReason.DeadlinePassed)).isEqualTo(1);
+        assertThat(alice.count(frontEndDies ? RejectReason.DeadlinePassed : RejectReason.VenueRestarted))
+                .isEqualTo(1);
         assertThat(alice.outcomes().get(1)).isInstanceOf(Response.OrderAccepted.class);
     }
 
@@ -167,7 +167,7 @@ class TimelineTest {
         BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
         second.request(order);
         venue.runMillis(10);
-        assertThat(((Response.Rejected) second.last()).reason()).isEqualTo(RejectReason.DeadlinePassed);
+        assertThat(((Response.Rejected) second.last()).reason()).isEqualTo(RejectReason.VenueRestarted);
 
         second.request(orderMadeNow(2));
         venue.runMillis(10);
@@ -206,12 +206,18 @@ class TimelineTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "RC6: it cannot be told from an order that was made during the outage",
-            withExceptions = AssertionError.class)
     void soIsOneWithAnUnusualDeadline() {
+        assertThat(outcomeOfALongDeadline(0)).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
+    void whichIsToldTheTrueReasonIfTheOutageWasNotMeasured() {
+        assertThat(((Response.Rejected) outcomeOfALongDeadline(7_900)).reason()).isEqualTo(RejectReason.VenueRestarted);
+    }
+
+    private Response outcomeOfALongDeadline(long unmeasuredMillis) {
         BareClient first = resume("", 0);
-        outage(8_000, 0);
+        outage(8_000, unmeasuredMillis);
         BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
         UnsafeBuffer order = Messages.order(1);
         Envelope.setDeadline(order, 0, venue.epochNanos() + 5_000_000_000L);
@@ -219,7 +225,7 @@ class TimelineTest {
         second.request(order);
         venue.runMillis(10);
 
-        assertThat(second.last()).isInstanceOf(Response.OrderAccepted.class);
+        return second.last();
     }
 
     @Test

@@ -32,7 +32,7 @@ final class Rejections {
     static Refusal of(Response.Rejected rejection, RejectionText notation, Ids ids) {
         String text = notation.of(rejection);
         return switch (rejection.reason()) {
-            case DeadlinePassed, Overloaded, LoginEnded, CancelUnfinished, RejectedByOperator ->
+            case DeadlinePassed, VenueRestarted, Overloaded, LoginEnded, CancelUnfinished, RejectedByOperator ->
                 Refusal.notCarriedOut();
             case RateLimit -> Refusal.rejected(Refusal.TOO_MANY, text);
             case SessionDisabled -> Refusal.revokedKey();

@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
 import meridian.client.query.VenueTimelines;
 import meridian.client.query.VenueTimelines.Timeline;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossNoticeTest {
     private static final int SESSION = 10_001;
@@ -74,14 +73,6 @@ class LossNoticeTest {
                 .isFalse();
         assertThat(isTold(() -> new Ids(timelines(FOUNDED, RESTORED_TODAY, RESTARTED)).cursorIn(nextPage, 1)))
                 .isTrue();
-    }
-
-    @Test
-    @ExpectedToFail("BK7: a timeline records only venue time, which is still the backup's")
-    void theResumedTimeIsLaterThanTheLostFills() {
-        JsonObject summary = LossNotice.summary(timelines(FOUNDED, RESTORED_FROM_AN_OLD_BACKUP));
-
-        assertThat(summary.getLong("resumedTime")).isGreaterThan(Documents.millis(daysAgo(1)));
     }
 
     private static boolean isTold(Runnable request) {

@@ -187,7 +187,7 @@ public final class TraderReport {
                     TooManyOpenOrders -> EXCEEDS_LIMIT;
             case UnknownOrder -> UNKNOWN_ORDER;
             case DuplicateTag -> DUPLICATE;
-            case DeadlinePassed -> STALE_ORDER;
+            case DeadlinePassed, VenueRestarted -> STALE_ORDER;
             case InvalidField -> UNSUPPORTED;
             case InvalidQuantity -> INCORRECT_QUANTITY;
             case UnknownAccount -> UNKNOWN_ACCOUNT;

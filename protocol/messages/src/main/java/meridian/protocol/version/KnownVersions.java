@@ -47,6 +47,7 @@ import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
+import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
@@ -165,8 +166,12 @@ public final class KnownVersions {
                     SetInstrumentStatusEncoder.TEMPLATE_ID, SetInstrumentStatusEncoder.expectedStatusEncodingOffset())
             .withFields(AmendAccountEncoder.TEMPLATE_ID, AmendAccountEncoder.unchangedEncodingOffset())
             .withFields(AmendSessionEncoder.TEMPLATE_ID, AmendSessionEncoder.unchangedEncodingOffset())
+            .withFields(SetLimitsEncoder.TEMPLATE_ID, SetLimitsEncoder.keepsLowerQuantityEncodingOffset())
             // An outage that venue time has missed.
             .withFields(TimelineStartedEncoder.TEMPLATE_ID, TimelineStartedEncoder.unmeasuredEncodingOffset())
+            .withState("timeline.missedNanos")
+            .withState("timeline.measured")
+            .withState("timeline.stillBehind")
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 

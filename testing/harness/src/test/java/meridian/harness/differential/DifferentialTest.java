@@ -66,6 +66,7 @@ class DifferentialTest {
             assertThat(everyOutcome()
                             .filter(value -> !reached.containsKey(value)
                                     && !RARE.contains(value)
+                                    && value != RejectReason.VenueRestarted
                                     && !OF_VERSION_FIVE.contains(value)))
                     .as("what the generator never reached")
                     .isEmpty();
@@ -77,7 +78,7 @@ class DifferentialTest {
         duel(SequenceGenerator.VERSION_FIVE, EnumSet.allOf(Feature.class));
 
         OF_VERSION_FIVE.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
-        assertThat(reached.keySet()).containsAll(OF_VERSION_FIVE);
+        assertThat(reached.keySet()).containsAll(OF_VERSION_FIVE).contains(RejectReason.VenueRestarted);
     }
 
     /** Of all the seeds that fail, it reports the one that does so soonest. */

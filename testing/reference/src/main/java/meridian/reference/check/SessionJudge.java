@@ -2,6 +2,7 @@ package meridian.reference.check;
 
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -104,12 +105,15 @@ final class SessionJudge implements Judge {
 
     /** Only after a restart, and in a way that can only have the request rejected. */
     private boolean wasMarkedAsExpired(long id, DirectBuffer request) {
-        if (Stamp.sequence(requests.get(id)) < trial.expected.firstRestart) {
-            return false;
-        }
+        return Stamp.sequence(requests.get(id)) >= trial.expected.firstRestart
+                && (wasMarked(id, request, copy -> Envelope.expire(copy, 0, copy.capacity()))
+                        || wasMarked(id, request, copy -> Envelope.doubt(copy, 0, copy.capacity())));
+    }
+
+    private boolean wasMarked(long id, DirectBuffer request, Consumer<UnsafeBuffer> mark) {
         UnsafeBuffer expired = new UnsafeBuffer(new byte[request.capacity()]);
         expired.putBytes(0, request, 0, request.capacity());
-        Envelope.expire(expired, 0, expired.capacity());
+        mark.accept(expired);
         return Stamp.detail(requests.get(id)) == stamp.digestOfRequest(expired)
                 && deadlines.get(id) == Messages.deadline(expired);
     }

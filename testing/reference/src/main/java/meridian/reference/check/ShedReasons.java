@@ -10,6 +10,7 @@ public final class ShedReasons {
             // For want of time.
             RejectReason.Overloaded,
             RejectReason.DeadlinePassed,
+            RejectReason.VenueRestarted,
             RejectReason.RateLimit,
             // For want of price feeds or a risk replica.
             RejectReason.StaleIndex,

@@ -5,6 +5,7 @@ import static meridian.reference.generate.World.OPERATOR;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
@@ -161,6 +162,7 @@ final class Listings {
         return tape.request(
                 OPERATOR,
                 tape.start(new SetLimitsEncoder())
+                        .keepsLowerQuantity(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(4)) : Flag.No)
                         .instrumentId(dice.spoilShort(market.id))
                         .maxPrice(dice.spoil(price))
                         .maxQuantity(dice.spoil(quantity))

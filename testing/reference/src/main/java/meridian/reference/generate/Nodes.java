@@ -54,6 +54,8 @@ final class Nodes {
                 .timelineId(timelineId)
                 .parentId(parentId)
                 .unmeasured(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(2)) : Flag.No)
+                .missedNanos(
+                        world.newestVersion() >= 5 ? dice.spoil(dice.oneOf(0, 20, 500, 45_000) * Tape.MILLISECOND) : 0)
                 .cause(dice.oneIn(4) ? TimelineCause.RecordsGivenUp : TimelineCause.ColdStart);
         if (!world.features.isEmpty() && dice.oneIn(4)) {
             started.cause(dice.oneIn(5) ? TimelineCause.Restored : TimelineCause.Promoted);
@@ -62,6 +64,7 @@ final class Nodes {
             }
         }
         tape.send(RecordKind.SERVICE, dice.oneIn(10) ? 1 : 0, started);
+        tape.unmeasuredTicks = world.newestVersion() >= 5 ? dice.oneOf(0, 3, 30) : 0;
         return timelineId;
     }
 

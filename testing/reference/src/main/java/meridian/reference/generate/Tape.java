@@ -32,6 +32,9 @@ final class Tape {
     /** The session that sends what is meant to come from the operator. */
     int operator = World.OPERATOR;
 
+    /** So many more ticks say that the clocks have not set venue time. */
+    int unmeasuredTicks;
+
     long sequence;
     long nowNanos = 1_800_000_000_000L * MILLISECOND;
 
@@ -116,7 +119,9 @@ final class Tape {
     }
 
     void sendEmpty(RecordKind kind, int writerId) {
-        handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, 0);
+        int length = kind == RecordKind.TICK && unmeasuredTicks > 0 ? 1 : 0;
+        unmeasuredTicks -= length;
+        handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, length);
     }
 
     private <T extends MessageEncoderFlyweight> T start(T encoder, UnsafeBuffer target) {

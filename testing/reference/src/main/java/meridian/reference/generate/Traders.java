@@ -247,6 +247,9 @@ final class Traders {
     }
 
     long deadline() {
+        if (world.newestVersion() >= 5 && dice.oneIn(100)) {
+            return -(tape.nowNanos + dice.oneOf(-1, 0, 1_400, 1_500, 5_000) * Tape.MILLISECOND);
+        }
         return dice.spoil(
                 dice.oneIn(2) ? 0 : tape.nowNanos + (dice.oneIn(30) ? dice.between(-1, 1) : 1_900 * Tape.MILLISECOND));
     }

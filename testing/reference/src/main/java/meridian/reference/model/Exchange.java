@@ -27,6 +27,7 @@ import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
@@ -202,6 +203,9 @@ public final class Exchange implements RecordHandler {
             if (votes.reject(venue)) {
                 passOver(kind, session);
             } else if (kind == RecordKind.TICK) {
+                if (length == 0) {
+                    timers.setMissed(0);
+                }
                 onTick();
             } else if (kind == RecordKind.SERVICE) {
                 onService(writerId);
@@ -322,6 +326,13 @@ public final class Exchange implements RecordHandler {
             prices.onTimelineStarted();
             clearing.onTimelineStarted(started.cause());
             timers.onTimelineStarted(started.unmeasured());
+            boolean says = venue.finalVersion >= 5 && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH;
+            venue.isTimelineMeasured = says && started.unmeasured() == Flag.No;
+            venue.timelineStartNanos = venue.nowNanos;
+            timers.setMissed(
+                    says && started.unmeasured() == Flag.Yes
+                            ? Math.min(Math.max(0, started.missedNanos()), 1L << 60)
+                            : 0);
             if (started.cause() == TimelineCause.Promoted
                     && venue.version >= 4
                     && payload.blockLength() >= TimelineStartedDecoder.unmeasuredEncodingOffset()) {

@@ -17,6 +17,7 @@ import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
@@ -41,6 +42,7 @@ final class Layouts {
                 ClearingLogonDecoder.firstUnseenEncodingOffset());
         appended(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.toldOfLossEncodingOffset());
         appended(SetInstrumentStatusDecoder.TEMPLATE_ID, SetInstrumentStatusDecoder.expectedStatusEncodingOffset());
+        appended(SetLimitsDecoder.TEMPLATE_ID, SetLimitsDecoder.keepsLowerQuantityEncodingOffset());
         appended(AmendAccountDecoder.TEMPLATE_ID, AmendAccountDecoder.unchangedEncodingOffset());
         appended(AmendSessionDecoder.TEMPLATE_ID, AmendSessionDecoder.unchangedEncodingOffset());
         appended(
@@ -88,6 +90,7 @@ final class Layouts {
             case ClearingLogonAnsweredDecoder.TEMPLATE_ID -> ClearingLogonAnsweredDecoder.barEncodingOffset();
             case TimelineStartedDecoder.TEMPLATE_ID -> TimelineStartedDecoder.unmeasuredEncodingOffset();
             case SetInstrumentStatusDecoder.TEMPLATE_ID -> SetInstrumentStatusDecoder.expectedStatusEncodingOffset();
+            case SetLimitsDecoder.TEMPLATE_ID -> SetLimitsDecoder.keepsLowerQuantityEncodingOffset();
             case AmendAccountDecoder.TEMPLATE_ID -> AmendAccountDecoder.unchangedEncodingOffset();
             case AmendSessionDecoder.TEMPLATE_ID -> AmendSessionDecoder.unchangedEncodingOffset();
             case ClearingResumeDecoder.TEMPLATE_ID -> ClearingResumeDecoder.toldOfLossEncodingOffset();

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetDecoder;
@@ -128,6 +129,11 @@ final class Markets {
         long price = request.maxPrice() != 0 ? request.maxPrice() : instrument.maxPrice;
         long quantity = request.maxQuantity() != 0 ? request.maxQuantity() : instrument.maxQuantity;
         long openInterest = request.maxOpenInterest() != 0 ? request.maxOpenInterest() : instrument.maxOpenInterest;
+        require(Numbers.isKnown(request.keepsLowerQuantity()), RejectReason.InvalidField);
+        if (request.keepsLowerQuantity() == Flag.Yes && quantity > instrument.maxQuantity) {
+            venue.count(Case.LOWER_QUANTITY_KEPT);
+            quantity = instrument.maxQuantity;
+        }
         require(price % instrument.tick == 0 && quantity >= instrument.lot, RejectReason.InvalidField);
         checkNewLimits(instrument, price, quantity, openInterest);
         venue.countIf(price > instrument.maxPrice, Case.CEILING_RAISED);

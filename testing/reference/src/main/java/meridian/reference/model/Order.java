@@ -43,6 +43,8 @@ final class Order {
     String tag;
     /** 0 for never. */
     long expiresAt;
+    /** How much of its life venue time may have missed. */
+    long missedNanos;
 
     long heldFeeBps;
     /** What was open when it was cancelled. */
@@ -82,6 +84,10 @@ final class Order {
     /** The number of the record that created it. */
     long record() {
         return isQuote() ? id % ID_PER_ENTRY : id;
+    }
+
+    long expiryNanos() {
+        return expiresAt - missedNanos;
     }
 
     boolean isQuote() {
@@ -129,7 +135,7 @@ final class Order {
         if (venue.rollingBack && (isQuote() || expiresAt != 0 || session.timerNanos != 0)) {
             return CancelReason.RulesChanged;
         }
-        if (expiresAt != 0 && venue.nowNanos > expiresAt) {
+        if (expiresAt != 0 && venue.nowNanos > expiryNanos()) {
             return CancelReason.Expired;
         }
         if (session.timerHasRunOut(venue)) {

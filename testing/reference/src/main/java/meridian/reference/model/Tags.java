@@ -15,7 +15,6 @@ import meridian.protocol.sbe.RejectReason;
 
 /** Clients' own names for their orders (section 13). */
 final class Tags {
-    private static final long KEPT_NANOS = 120 * Numbers.SECOND;
     private static final int MAX_PER_TICK = 10_000;
 
     private final Venue venue;
@@ -29,7 +28,7 @@ final class Tags {
     private final Map<Account, Integer> countByAccount = new HashMap<>();
     private long count;
 
-    private record Ended(Account account, int sessionId, String tag, long runningNanos) {}
+    private record Ended(Account account, int sessionId, String tag, long dueNanos) {}
 
     Tags(Venue venue) {
         this.venue = venue;
@@ -71,7 +70,8 @@ final class Tags {
 
     void checkRoom(Account account) {
         venue.check(
-                countByAccount.getOrDefault(account, 0) < 3 * (venue.memory.room() / 640 - count),
+                countByAccount.getOrDefault(account, 0)
+                        < 3 * (venue.memory.room() / (venue.version >= 5 ? 400 : 640) - count),
                 RejectReason.VenueFull,
                 Case.NO_PLACE_FOR_TAG);
         venue.memory.checkExtra(this::countOneMore);
@@ -95,12 +95,16 @@ final class Tags {
     }
 
     void end(Order order) {
-        ended.add(new Ended(order.account, order.session.id, order.tag, venue.runningNanos));
+        ended.add(new Ended(
+                order.account,
+                order.session.id,
+                order.tag,
+                venue.runningNanos + (venue.version >= 5 ? 300 : 120) * Numbers.SECOND));
     }
 
     void onTick() {
         for (int taken = 0;
-                taken < MAX_PER_TICK && !ended.isEmpty() && venue.runningNanos - ended.peek().runningNanos > KEPT_NANOS;
+                taken < MAX_PER_TICK && !ended.isEmpty() && venue.runningNanos > ended.peek().dueNanos;
                 taken++) {
             Ended due = ended.remove();
             count--;

@@ -159,6 +159,15 @@ final class Trading {
 
     void checkDeadline(Session session, long deadlineNanos) {
         venue.countIf(deadlineNanos != 0 && session.outdated, Case.DEADLINE_FROM_ANOTHER_TIMELINE);
+        if (venue.version >= 5 && deadlineNanos != 0) {
+            long magnitude = Math.abs(deadlineNanos);
+            require(venue.nowNanos <= magnitude, RejectReason.DeadlinePassed, magnitude, venue.nowNanos);
+            boolean canBeJudged =
+                    venue.isTimelineMeasured && magnitude - venue.timelineStartNanos >= 1_500 * Numbers.MILLION;
+            require(!session.outdated && (deadlineNanos > 0 || canBeJudged), RejectReason.VenueRestarted);
+            venue.countIf(deadlineNanos < 0, Case.DOUBTED_DEADLINE_HOLDS);
+            return;
+        }
         require(
                 deadlineNanos == 0 || (!session.outdated && venue.nowNanos <= deadlineNanos),
                 RejectReason.DeadlinePassed,

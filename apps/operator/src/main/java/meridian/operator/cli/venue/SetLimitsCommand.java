@@ -40,8 +40,15 @@ public final class SetLimitsCommand extends OperatorCommand {
         NewLimits.Values limits = options.of(
                 book, catalogue.reference().asset(book.quoteAssetId()).orElseThrow());
         long sequence = sequenceOf(
-                operator -> operator.setLimits(
-                        book.id(), limits.maxPrice(), limits.maxQuantity(), limits.maxOpenInterest()),
+                operator -> GuardedChange.or(
+                        operator.setLimits(
+                                book.id(),
+                                limits.maxPrice(),
+                                limits.maxQuantity(),
+                                limits.maxOpenInterest(),
+                                limits.keepsLowerQuantity()),
+                        () -> operator.setLimits(
+                                book.id(), limits.maxPrice(), limits.maxQuantity(), limits.maxOpenInterest())),
                 EXPLANATIONS);
         out().printf("%s (sequence %d).%n", describe(book, sequence), sequence);
         return 0;
