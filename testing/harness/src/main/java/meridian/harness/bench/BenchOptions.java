@@ -91,7 +91,7 @@ public final class BenchOptions {
             names = "--outages",
             paramLabel = "FILE",
             description =
-                    "When faults from outside left the cluster without a quorum: lines of 'FROM TO', in seconds since the Unix epoch. 'FROM TO NODE' says when one risk replica was under a fault, from which it may then catch up. Read after the phases.")
+                    "When faults from outside left the cluster without a quorum: lines of 'FROM TO', in seconds since the Unix epoch. 'FROM TO NODE' says when one risk replica was under a fault. Read after the phases.")
     Path outages;
 
     @Option(

@@ -33,7 +33,6 @@ import meridian.reference.check.Evidence.Outage;
 public final class Faults implements AutoCloseable {
     private final Workload workload;
     private final Testbed testbed;
-    private final Monitor monitor;
     private final Path outsideFile;
     private final Consumer<String> progress;
     private final ExecutorService threads = Executors.newCachedThreadPool(new Daemons("fault"));
@@ -58,7 +57,6 @@ public final class Faults implements AutoCloseable {
         this.outsideFile = outsideFile;
         this.workload = workload;
         this.testbed = testbed;
-        this.monitor = monitor;
         this.progress = progress;
         List<NodeConfig> witnesses = testbed.cluster().statuses(testbed.enabledReplicas()).stream()
                 .filter(NodeStatus::witnesses)
@@ -158,7 +156,7 @@ public final class Faults implements AutoCloseable {
     /** For when every fault is over. */
     public LagJudge lagJudge(long startNanos, DeclaredOutages declared) throws IOException {
         List<Absence> absences = new ArrayList<>(changes.absences());
-        declared.absences().forEach(fault -> absences.add(fault.withCatchingUp(this::reportCatchingUp)));
+        absences.addAll(declared.absences());
         Timeline timeline = new Timeline(workload.phases());
         return new LagJudge(testbed.cluster().config(), health, timeline, startNanos, declared.read(), absences);
     }

@@ -1,11 +1,10 @@
 package meridian.harness.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
@@ -35,7 +34,7 @@ public final class Monitor implements AutoCloseable {
     private final List<ProcessHandle> load;
     private final ScheduledExecutorService timers;
     private final ThreadUsage threads = new ThreadUsage();
-    private final Map<String, RiskWatch> riskWatches = new LinkedHashMap<>();
+    private final List<RiskWatch> riskWatches = new ArrayList<>();
     private final Usage usage = new Usage();
     private final Map<NodeConfig, ProcessHandle> lastSeen = new HashMap<>();
     private final Set<Long> ledTerms = ConcurrentHashMap.newKeySet();
@@ -108,19 +107,12 @@ public final class Monitor implements AutoCloseable {
 
     /** Whatever the cause, faults included. */
     public List<Delay> riskDelays() {
-        return riskWatches.values().stream()
-                .flatMap(watch -> watch.delays().stream())
-                .toList();
-    }
-
-    /** When that node was first ready with all that existed at the moment. Empty if it never was, or is no risk replica. */
-    public OptionalLong riskCaughtUpNanos(String node, long momentNanos) {
-        return riskWatches.containsKey(node) ? riskWatches.get(node).caughtUpNanos(momentNanos) : OptionalLong.empty();
+        return riskWatches.stream().flatMap(watch -> watch.delays().stream()).toList();
     }
 
     private void watchRisk(NodeConfig node) {
         RiskWatch watch = new RiskWatch(node.name(), RunClock.now());
-        riskWatches.put(node.name(), watch);
+        riskWatches.add(watch);
         Runnable look = () -> {
             long askedNanos = RunClock.now();
             watch.onStatus(testbed.cluster().status(node), askedNanos);

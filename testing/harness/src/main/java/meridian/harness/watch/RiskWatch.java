@@ -1,9 +1,6 @@
 package meridian.harness.watch;
 
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import meridian.harness.load.Delay;
@@ -13,11 +10,8 @@ import meridian.reference.check.TwoSeconds;
 
 /** Notes whenever the newest record that one risk replica has applied is over two seconds old. Ticks keep an idle one fresh. */
 final class RiskWatch {
-    private record Ready(long stampNanos, long askedNanos) {}
-
     private final String name;
     private final List<Delay> delays = new CopyOnWriteArrayList<>();
-    private final Queue<Ready> readyLooks = new ConcurrentLinkedQueue<>();
     private long stampNanos;
     private boolean seen;
 
@@ -37,20 +31,9 @@ final class RiskWatch {
             stampNanos = seen ? Math.max(reportedNanos, Math.min(stampNanos, justLateNanos)) : reportedNanos;
             seen = true;
         }
-        if (status.ready()) {
-            readyLooks.add(new Ready(reportedNanos, askedNanos));
-        }
         if (askedNanos - stampNanos > TwoSeconds.NANOS) {
             delays.add(new Delay(NodeRole.RISK, name, stampNanos, askedNanos));
         }
-    }
-
-    /** When it was first seen to be ready, with a record from that moment or later. */
-    OptionalLong caughtUpNanos(long momentNanos) {
-        return readyLooks.stream()
-                .filter(look -> look.stampNanos >= momentNanos)
-                .mapToLong(Ready::askedNanos)
-                .findFirst();
     }
 
     List<Delay> delays() {

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import meridian.harness.load.Delay;
 import meridian.harness.load.RunClock;
 import meridian.harness.traffic.Timeline;
@@ -97,26 +96,6 @@ class LagJudgeTest {
         assertThat(judge(delay(NodeRole.RISK, "risk-1", -5, 17))).isEmpty();
         assertThat(judge(delay(NodeRole.RISK, "risk-2", 18, 22))).isNotEmpty();
         assertThat(judge(delay(NodeRole.RISK, "risk-1", 13, 28))).isNotEmpty();
-    }
-
-    @Test
-    void afterAFaultFromOutsideARiskReplicaMayBeBehindOnlyUntilItHasCaughtUp() {
-        absences.add(cutOff(11, 15).withCatchingUp((node, undoneNanos) -> OptionalLong.of(undoneNanos + 7 * SECOND)));
-
-        assertThat(judge(delay(NodeRole.RISK, "risk-1", 14, 21))).isEmpty();
-        assertThat(judge(delay(NodeRole.RISK, "risk-1", 23, 25.1))).isNotEmpty();
-        assertThat(judge(delay(NodeRole.RISK, "risk-2", 14, 21))).isNotEmpty();
-    }
-
-    @Test
-    void oneThatNeverCatchesUpIsNotExcused() {
-        absences.add(cutOff(11, 15).withCatchingUp((node, undoneNanos) -> OptionalLong.empty()));
-
-        assertThat(judge(delay(NodeRole.RISK, "risk-1", 14, 17.1))).isNotEmpty();
-    }
-
-    private Absence cutOff(long fromS, long toS) {
-        return new Absence("risk-1", new Outage(startNanos + fromS * SECOND, startNanos + toS * SECOND));
     }
 
     private Map<String, Long> judge(Delay... delays) {

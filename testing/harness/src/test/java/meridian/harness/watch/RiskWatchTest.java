@@ -51,27 +51,6 @@ class RiskWatchTest {
         assertThat(watch.delays()).containsExactly(new Delay(NodeRole.RISK, "risk-1", SECOND, 10 * SECOND));
     }
 
-    @Test
-    void itHasCaughtUpOnceItIsReadyAndHasWhatExistedThen() {
-        watch.onStatus(readyAt(10_000), 10 * SECOND);
-        watch.onStatus(readyAt(10_000), 31 * SECOND);
-        watch.onStatus(at(31_000), 36 * SECOND);
-        assertThat(watch.caughtUpNanos(30 * SECOND)).isEmpty();
-
-        watch.onStatus(readyAt(39_000), 40 * SECOND);
-        watch.onStatus(readyAt(50_000), 50 * SECOND);
-        assertThat(watch.caughtUpNanos(30 * SECOND)).hasValue(40 * SECOND);
-    }
-
-    private static NodeStatus readyAt(long millis) {
-        return new NodeStatus(
-                null,
-                JsonNodeFactory.instance
-                        .objectNode()
-                        .put("sequence_time_ms", millis)
-                        .put("ready", true));
-    }
-
     private static NodeStatus at(long millis) {
         return new NodeStatus(null, JsonNodeFactory.instance.objectNode().put("sequence_time_ms", millis));
     }

@@ -14,7 +14,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "readdress",
         description = "Have running nodes read each other's addresses from the cluster file again.",
-        footer = {"", "Copy the file to every machine first. Only hosts and ports are taken; the rest needs a restart."
+        footer = {
+            "",
+            "Copy the file to every machine first. Nodes take hosts and ports from it, and admit the keys of new nodes.",
+            "Any other change needs a restart."
         })
 public final class ReaddressCommand extends ClusterCommand {
     @Option(
