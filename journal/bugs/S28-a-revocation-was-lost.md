@@ -18,7 +18,7 @@ Every change of keys holds a lock on `keys/.lock` (`KeysLock`), and each file's 
 
 ## Test
 
-`KeysAtOnceTest`, which was seen to fail first. The sync of the directory has no test.
+`KeysAtOnceTest`, which was seen to fail first. `RevocationDurabilityTest` covers the sync of the directory.
 
 ## Cost
 
