@@ -161,13 +161,6 @@ public final class Faults implements AutoCloseable {
         return new LagJudge(testbed.cluster().config(), health, timeline, startNanos, declared.read(), absences);
     }
 
-    private OptionalLong reportCatchingUp(String node, long undoneNanos) {
-        OptionalLong caughtUp = monitor.riskCaughtUpNanos(node, undoneNanos);
-        caughtUp.ifPresent(nanos -> progress.accept(String.format(
-                "%s caught up %,d ms after its fault from outside", node, (nanos - undoneNanos) / 1_000_000)));
-        return caughtUp;
-    }
-
     public List<RuleSwitch> switches() {
         return changes.switches().stream()
                 .sorted(Comparator.comparingLong(RuleSwitch::sequence))
