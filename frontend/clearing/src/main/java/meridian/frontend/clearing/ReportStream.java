@@ -39,6 +39,8 @@ final class ReportStream {
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
     private final Repeats repeats = new Repeats();
 
+    /** Null until the Logon has been submitted. */
+    private Cursor search;
     /** Null until the Logon has been sequenced. */
     private LogonAnswer answer;
 
@@ -179,6 +181,7 @@ final class ReportStream {
     void onLive(long number, DirectBuffer message, int offset) {
         if (answer == null && isOurs(message, offset)) {
             answer = LogonAnswer.read(number, message, offset);
+            search.stop();
         } else if (resumption != null && !ClearingStream.isReport(message, offset)) {
             resumption.onReserved(ClearingStream.token(message, offset));
         }
@@ -186,6 +189,7 @@ final class ReportStream {
     }
 
     int poll(long nowNanos) {
+        searchForAnswer(nowNanos);
         if (answer != null && !started() && connection.isServed()) {
             answerLogon();
         }
@@ -204,12 +208,33 @@ final class ReportStream {
     }
 
     void close() {
+        if (search != null) {
+            search.stop();
+        }
         if (cursor != null) {
             cursor.stop();
             originals.stop();
             expired.stop();
         }
         engine.connections.remove(this);
+    }
+
+    /** Live output has a hole if the Logon was answered while no link to a replica had shown the password. */
+    private void searchForAnswer(long nowNanos) {
+        while (answer == null
+                && search != null
+                && connection.isServed()
+                && search.next() <= engine.stream().lastNumber()) {
+            long number = search.next();
+            MessageRun run = search.fetch(nowNanos);
+            if (run == null) {
+                connection.serveSoon();
+                return;
+            }
+            engine.onAnswer(LogonAnswer.read(number, run.bytes(), run.offset(number)));
+            search.seek(number + 1);
+            onLive(number, run.bytes(), run.offset(number));
+        }
     }
 
     private int reserveNumber(long nowNanos) {
@@ -222,6 +247,8 @@ final class ReportStream {
         }
         reservedAtNanos = nowNanos;
         if (answer == null) {
+            search =
+                    new Cursor(connection, engine.stream(), connection.verdict().lastResponse() + 1);
             clearing.logOn(engine, token, logon, connection.verdict());
         } else {
             clearing.reserve(
