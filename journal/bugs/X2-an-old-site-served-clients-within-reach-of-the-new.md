@@ -1,6 +1,6 @@
 # X2: An old site served clients although it could reach the promoted one
 
-Status: partly fixed. A site that is wholly cut off still confirms orders. The outsider's `promotion-2`, which has the scene again, passed once at cbe3f089 on 16 processors.
+Status: partly fixed. A site that is wholly cut off still confirms orders, and no fix for that can exist.
 
 Found by: the outsider's `promotion-2` ([471](../471-checking-cluster-version-4-from-outside.md)).
 
@@ -15,18 +15,37 @@ The old sequencers dial a silent peer once a second, and clients were quicker. F
 ## Fix
 
 Every front end now listens for leaders at both sites. It halts when the other site's has a promotion's term, before it could pass that leader a login from the lost history.
-While it is out of touch with the other site, it holds each new connection until an attempt to reach that site, begun after the client came, has failed. An attempt fails if TCP gets no answer in 200 ms.
+Once the other site has been out of reach for 2 s, it holds each new connection until an attempt to reach that site, begun after the client came, has failed. No promotion fits into a shorter partition.
 A lease from the other site would have covered open connections too, but then a lost standby would stop the venue. Asking before each acknowledgement would make every order wait for the link.
+
+### The first fix slowed the venue
+
+It held connections whenever the other site had not spoken for 500 ms, for up to 300 ms each, and closed any that had waited 500 ms. So lost packets, a frozen standby or a pause of the watching thread delayed clients or turned them away.
+
+| Before | Now |
+|---|---|
+| The site had to keep speaking | It is within reach if TCP has connected, or it has spoken, in the last 2 s. After a second without either, it is dialled ten times a second |
+| The next attempt began within 100 ms | It begins within 10 ms of the client's coming |
+| An attempt failed after 200 ms | It fails after one and a half measured round trips and 10 ms, or 200 ms if that is less or nothing has been measured |
+| Whoever had waited 500 ms was closed | They are served, unless a partition has ended within the last second and the other site has yet to speak |
+
+## Why no fix can do more
+
+Take two runs in which the link between the sites goes dead. In one the standby has burnt down, and in the other it has been promoted. The old site receives exactly the same in both, so it does the same.
+The promise that a standby never stops the venue makes it confirm orders in the first, and so it confirms them in the second. Only a third place that both sites must ask could tell the runs apart, and the operator who passes `--old-site-is-stopped` is that place.
+
+The same holds for the moment at which the link returns, until a packet has crossed it. A front end that serves a newcomer at once while the standby is gone also does so in that moment. So the wait of about one round trip is the price of the fix.
 
 ## Test
 
-`SiteWatchTest`, `SupersededFrontEndTest`, and the outsider's `promotion` and `promotion-2`, which again open the old site to both at once.
-`promotion-2` has not passed yet. In three runs on four processors, where it needs twelve, no trader had heard of a lost record, so they proved little. The old front ends halted 1.2 s before their sequencers did.
+`SiteWatchTest`, `SupersededFrontEndTest`, and the outsider's `promotion` and `promotion-2`, which open the old site to both at once.
+`SiteWatchTest.aSiteThatIsWhollyCutOffFromItsSuccessorServesNobody` is expected to fail.
 
 ## Cost
 
-While most of the other site's sequencers are silent, a new connection waits up to 300 ms, and one that would wait over 500 ms is closed. No order on an open connection waits.
+While the other site's machines are out of reach, a new connection waits for one attempt: up to 140 ms if the sites are 80 ms apart. No order on an open connection waits. Each link to the other site is made anew every 30 s, to time it.
 
-## Limit
+## Limits
 
 A client that stayed connected to the old site is served until its front end has heard, which is a tenth of a second and a few round trips after the link returns. `lost` lists what it was told.
+So is a newcomer, if the link returns over half as slow again as it was, or if a proxy has been accepting connections on the other site's behalf.

@@ -13,86 +13,128 @@ import meridian.platform.net.Wire;
 import meridian.protocol.links.IntakeStatusDecoder;
 import org.agrona.DirectBuffer;
 
-/** Tells a node whenever one sequencer says that it leads. While that is silent it is dialled again and again, since TCP waits a second. */
+/** Tells a node whenever one sequencer says that it leads, and finds out whether that sequencer's machine is within reach. */
 final class LeaderProbe implements LinkHandler {
-    /** An answer counts for this long. A promotion takes longer. */
-    static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** The longest round trip between two sites. */
-    private static final long CONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** No site is promoted within a shorter partition, since 'meridian promote' first waits this long for the stream to stop. */
+    private static final long PARTITION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** TCP would wait a second before it tried again. */
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private record Attempt(Link link, long startNanos) {}
+    private static final long REDIAL_FOR_A_CLIENT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LONGEST_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long BETWEEN_TIMINGS_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** A thread that has been paused must look at its sockets before it takes them for silent. */
+    private static final int LOOKS_AT_AN_ATTEMPT = 4;
+
+    private static final class Attempt {
+        final Link link;
+        final long startNanos;
+        boolean connected;
+        int looks;
+
+        Attempt(Link link, long startNanos) {
+            this.link = link;
+            this.startNanos = startNanos;
+        }
+    }
 
     private final Node node;
     private final Network network;
     private final NodeConfig sequencer;
     private final LinkMessages messages = new LinkMessages();
     private final IntakeStatusDecoder status = new IntakeStatusDecoder();
-
-    /** Oldest first. The first to be answered is the only one that stays. */
+    /** Oldest first. One that is answered ends all before it. */
     private final List<Attempt> attempts = new ArrayList<>();
 
     private long dialledNanos;
     private long newsNanos;
-    private long inTouchSinceNanos;
-    private long triedNanos;
+    private long reachedNanos;
+    private long inReachSinceNanos;
+    /** The start of the last attempt that did not connect. */
+    private long failedNanos;
 
-    /** The start of the last attempt to which TCP itself had no answer. */
-    private long unreachableNanos;
+    private boolean wasCutOff;
+    private long connectNanos = LONGEST_ROUND_TRIP_NANOS;
 
     LeaderProbe(Node node, Network network, NodeConfig sequencer) {
         this.node = node;
         this.network = network;
         this.sequencer = sequencer;
-        unreachableNanos = node.clock().nanoTime();
-        dialledNanos = newsNanos = triedNanos = unreachableNanos - SILENCE_NANOS;
+        dialledNanos = newsNanos = reachedNanos = failedNanos = node.clock().nanoTime() - PARTITION_NANOS;
     }
 
     boolean isOfOtherSite() {
         return !sequencer.sharesASiteWith(node.config());
     }
 
-    /** For so long that a leader among its neighbours has been heard too. */
-    boolean hasLongBeenInTouch(long nowNanos) {
-        return hasNews(nowNanos) && nowNanos - inTouchSinceNanos > SILENCE_NANOS;
+    /** For so long that a leader among its neighbours has been heard. A frozen process is within reach, and leads nobody. */
+    boolean hasLongBeenInReach(long nowNanos) {
+        return isInReach(nowNanos) && nowNanos - inReachSinceNanos > SILENCE_NANOS;
     }
 
-    boolean hasBeenTriedSince(long nanos) {
-        return hasNews(nanos) || triedNanos - nanos >= 0;
+    /** Whether it has said what it can say to a node that a client reached at that time. */
+    boolean hasHadItsSay(long cameNanos, long nowNanos) {
+        return isInReach(nowNanos)
+                ? newsNanos - inReachSinceNanos >= 0 || hasLongBeenInReach(nowNanos)
+                : failedNanos - cameNanos >= 0;
     }
 
-    private boolean hasNews(long nanos) {
-        return nanos - newsNanos < NEWS_LASTS_NANOS;
+    /** Whether a partition has just ended, and it has yet to speak. One that had refused connections was merely not running. */
+    boolean isComingBack(long nowNanos) {
+        return wasCutOff && isInReach(nowNanos) && !hasHadItsSay(nowNanos, nowNanos);
+    }
+
+    private boolean isInReach(long nowNanos) {
+        return nowNanos - reachedNanos < PARTITION_NANOS;
     }
 
     void poll(long nowNanos, boolean clientsWait) {
         for (int i = 0; i < attempts.size(); i++) {
             review(attempts.get(i), nowNanos);
         }
-        // One that takes connections and is merely slow must not be given a handshake every moment.
-        boolean isUrgent = isOfOtherSite() && (clientsWait || nowNanos - unreachableNanos < NEWS_LASTS_NANOS);
-        if (nowNanos - dialledNanos >= REDIAL_NANOS && (attempts.isEmpty() || (isUrgent && !hasNews(nowNanos)))) {
+        if (nowNanos - dialledNanos >= betweenDialsNanos(nowNanos, clientsWait)) {
             dialledNanos = nowNanos;
             attempts.add(new Attempt(network.connect(sequencer.serviceAddress(), Wire.PEER, this), nowNanos));
         }
     }
 
-    /** A machine that has just come back within reach is given time for its handshakes. */
+    private long betweenDialsNanos(long nowNanos, boolean clientsWait) {
+        if (isOfOtherSite() && nowNanos - reachedNanos > SILENCE_NANOS) {
+            return clientsWait ? REDIAL_FOR_A_CLIENT_NANOS : REDIAL_NANOS;
+        } else if (attempts.isEmpty()) {
+            return REDIAL_NANOS;
+        }
+        // Each new link times the round trip. The first few come sooner, since a process that starts is slow.
+        long timingNanos = Math.max(SILENCE_NANOS, dialledNanos - inReachSinceNanos);
+        return isOfOtherSite() ? Math.min(timingNanos, BETWEEN_TIMINGS_NANOS) : Long.MAX_VALUE;
+    }
+
     private void review(Attempt attempt, long nowNanos) {
         long ageNanos = nowNanos - attempt.startNanos;
-        if (ageNanos >= CONNECT_NANOS && attempt.startNanos - triedNanos > 0) {
-            if (!attempt.link.isOpen() && !attempt.link.isHandshaking()) {
-                unreachableNanos = triedNanos = attempt.startNanos;
-            } else if (nowNanos - unreachableNanos > SILENCE_NANOS) {
-                triedNanos = attempt.startNanos;
-            }
+        if (!attempt.connected && (attempt.link.isOpen() || attempt.link.isHandshaking())) {
+            attempt.connected = true;
+            connectNanos = Math.min(ageNanos + ageNanos / 2 + JITTER_NANOS, LONGEST_ROUND_TRIP_NANOS);
+            onReached(nowNanos);
+        } else if (!attempt.connected && ++attempt.looks >= LOOKS_AT_AN_ATTEMPT && ageNanos >= connectNanos) {
+            onFailed(attempt, true, nowNanos);
         }
         if (attempt.link.isOverdue(Math.min(ageNanos, nowNanos - newsNanos), SILENCE_NANOS)) {
             attempt.link.close();
+        }
+    }
+
+    private void onReached(long nowNanos) {
+        inReachSinceNanos = isInReach(nowNanos) ? inReachSinceNanos : nowNanos;
+        reachedNanos = nowNanos;
+    }
+
+    private void onFailed(Attempt attempt, boolean inSilence, long nowNanos) {
+        if (attempt.startNanos - failedNanos > 0 && !isInReach(nowNanos)) {
+            failedNanos = attempt.startNanos;
+            wasCutOff = inSilence;
         }
     }
 
@@ -107,27 +149,30 @@ final class LeaderProbe implements LinkHandler {
         if (messages.as(status).reign() != IngressFrames.NO_REIGN) {
             node.onLeaderHeard(sequencer, status.term());
         }
-        onNews();
-        if (attempts.size() > 1) {
-            attempts.stream().map(Attempt::link).filter(other -> other != link).forEach(Link::close);
-            attempts.removeIf(other -> other.link != link);
+        newsNanos = node.clock().nanoTime();
+        onReached(newsNanos);
+        for (int older = indexOf(link); older > 0; older--) {
+            attempts.remove(0).link.close();
         }
     }
 
     @Override
     public void onClose(Link link, String reason) {
-        for (Attempt attempt : attempts) {
-            if (attempt.link == link && attempt.startNanos - triedNanos > 0) {
-                triedNanos = attempt.startNanos;
+        int index = indexOf(link);
+        if (index >= 0) {
+            Attempt attempt = attempts.remove(index);
+            if (!attempt.connected) {
+                onFailed(attempt, false, node.clock().nanoTime());
             }
         }
-        attempts.removeIf(each -> each.link == link);
     }
 
-    private void onNews() {
-        long nowNanos = node.clock().nanoTime();
-        inTouchSinceNanos = hasNews(nowNanos) ? inTouchSinceNanos : nowNanos;
-        newsNanos = nowNanos;
+    private int indexOf(Link link) {
+        int index = attempts.size() - 1;
+        while (index >= 0 && attempts.get(index).link != link) {
+            index--;
+        }
+        return index;
     }
 
     void close() {

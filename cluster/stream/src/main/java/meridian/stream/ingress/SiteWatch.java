@@ -12,15 +12,16 @@ import meridian.platform.net.Network;
 
 /**
  * Keeps a front end from serving a history that the other site has superseded. It listens for leaders at both sites, and the node halts
- * when it hears a successor. A partition can end for clients and for nodes at the same moment, so while the other site is out of touch, a
+ * when it hears a successor. A partition can end for clients and for nodes at the same moment, so while the other site is out of reach, a
  * client's new connection waits until an attempt to reach that site, begun after the client came, has failed.
  */
 public final class SiteWatch implements Duty {
     /** A client gives a login up soon after this, and one that was let in later could end its next connection elsewhere. */
     private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final long VERDICT_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long WAITING_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long WAITING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int MOST_WAITING = 8_192;
 
     private record Newcomer(long cameNanos, CompletableFuture<Boolean> mayEnter) {}
@@ -65,14 +66,14 @@ public final class SiteWatch implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        int inTouch = 0;
+        int inReach = 0;
         for (int i = 0; i < everybody.size(); i++) {
             LeaderProbe probe = everybody.get(i);
             probe.poll(nowNanos, !newcomers.isEmpty());
-            inTouch += probe.isOfOtherSite() && probe.hasLongBeenInTouch(nowNanos) ? 1 : 0;
+            inReach += probe.isOfOtherSite() && probe.hasLongBeenInReach(nowNanos) ? 1 : 0;
         }
-        if (2 * inTouch > otherSite.size()) {
-            openUntilNanos = nowNanos + LeaderProbe.NEWS_LASTS_NANOS;
+        if (2 * inReach > otherSite.size()) {
+            openUntilNanos = nowNanos + VERDICT_LASTS_NANOS;
         }
         while (!newcomers.isEmpty() && settle(newcomers.element(), nowNanos)) {
             newcomers.remove();
@@ -81,10 +82,11 @@ public final class SiteWatch implements Duty {
     }
 
     private boolean settle(Newcomer newcomer, long nowNanos) {
-        if (nowNanos - newcomer.cameNanos > LONGEST_WAIT_NANOS) {
-            newcomer.mayEnter.complete(false);
-        } else if (otherSite.stream().allMatch(probe -> probe.hasBeenTriedSince(newcomer.cameNanos))) {
+        if (nowNanos - openUntilNanos < 0
+                || otherSite.stream().allMatch(probe -> probe.hasHadItsSay(newcomer.cameNanos, nowNanos))) {
             newcomer.mayEnter.complete(true);
+        } else if (nowNanos - newcomer.cameNanos > LONGEST_WAIT_NANOS) {
+            newcomer.mayEnter.complete(otherSite.stream().noneMatch(probe -> probe.isComingBack(nowNanos)));
         }
         return newcomer.mayEnter.isDone();
     }

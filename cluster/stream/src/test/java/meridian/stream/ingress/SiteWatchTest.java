@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In stepped time, a front end at east watches west, whose third sequencer leads and is the last to answer. */
 class SiteWatchTest {
@@ -38,12 +40,15 @@ class SiteWatchTest {
     private enum West {
         ANSWERS,
         FROZEN,
+        /** Half of all attempts to connect are lost, and open links stall for 1.5 s in every two. */
+        LOSSY,
         CUT_OFF
     }
 
     private final List<Runnable> eachMillisecond = new ArrayList<>();
     private West west = West.ANSWERS;
     private long nowMillis;
+    private final Random losses = new Random(1);
     private boolean leaderHeard;
     private SiteWatch watch;
 
@@ -113,6 +118,58 @@ class SiteWatchTest {
         assertThat(servedUnawares).isCompletedWithValue(false);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FROZEN", "LOSSY"})
+    void nobodyWaitsForASiteThatIsWithinReachButHardlySpeaks(West troubled) {
+        pass(3_000);
+        west = troubled;
+        for (int newcomer = 0; newcomer < 300; newcomer++) {
+            pass(97);
+            assertThat(watch.admit()).isCompletedWithValue(true);
+        }
+    }
+
+    @Test
+    void aSiteThatIsOutOfReachCostsLessThanTwoRoundTrips() {
+        pass(3_000);
+        west = West.CUT_OFF;
+        for (int newcomer = 0; newcomer < 100; newcomer++) {
+            CompletableFuture<Boolean> admitted = watch.admit();
+            pass(2 * ROUND_TRIP_MILLIS - 10);
+            assertThat(admitted).isCompletedWithValue(true);
+        }
+    }
+
+    @Test
+    void aPauseOfTheWatchTurnsNobodyAway() {
+        west = West.CUT_OFF;
+        pass(3_000);
+        CompletableFuture<Boolean> admitted = watch.admit();
+        nowMillis += 600;
+        pass(300);
+        assertThat(admitted).isCompletedWithValue(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_300, 3_001, 3_099, 40_000})
+    void theLeaderIsAlsoHeardFirstOnceTheLinkHasBeenTimed(int cutMillis) {
+        pass(3_000);
+        leaderHeard = false;
+        whenAPartitionEndsTheOtherSitesLeaderIsHeardBeforeAnyNewcomerIsServed(cutMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X2: a promoted site that is cut off looks just like a lost standby, which must stop nothing",
+            withExceptions = AssertionError.class)
+    void aSiteThatIsWhollyCutOffFromItsSuccessorServesNobody() {
+        west = West.CUT_OFF;
+        pass(3_000);
+        CompletableFuture<Boolean> admitted = watch.admit();
+        pass(1_000);
+        assertThat(admitted).isCompletedWithValue(false);
+    }
+
     private void pass(int millis) {
         for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
             List.copyOf(eachMillisecond).forEach(Runnable::run);
@@ -122,8 +179,10 @@ class SiteWatchTest {
 
     /** Its fate is sealed when it is dialled, since TCP sends nothing again within its life. */
     private Link connect(boolean leads, LinkHandler handler) {
-        long opensAt = west == West.CUT_OFF ? Long.MAX_VALUE : nowMillis + ROUND_TRIP_MILLIS;
-        long speaksAt = west == West.ANSWERS ? nowMillis + (leads ? 5L : 3L) * ROUND_TRIP_MILLIS : Long.MAX_VALUE;
+        boolean lost = west == West.CUT_OFF || (west == West.LOSSY && losses.nextBoolean());
+        long opensAt = lost ? Long.MAX_VALUE : nowMillis + ROUND_TRIP_MILLIS;
+        long speaksAt =
+                !lost && west != West.FROZEN ? nowMillis + (leads ? 5L : 3L) * ROUND_TRIP_MILLIS : Long.MAX_VALUE;
         CompletableFuture<Void> closed = new CompletableFuture<>();
         Link link = stub(Link.class, (proxy, method, arguments) -> switch (method.getName()) {
             case "isOpen" -> nowMillis >= opensAt;
@@ -141,7 +200,8 @@ class SiteWatchTest {
                 if (closed.isDone()) {
                     eachMillisecond.remove(this);
                     handler.onClose(link, "closed");
-                } else if (nowMillis >= speaksAt) {
+                } else if (nowMillis >= speaksAt
+                        && (west == West.ANSWERS || (west == West.LOSSY && nowMillis % 2_000 < 500))) {
                     handler.onFrame(link, status, 0, length);
                 }
             }
