@@ -216,12 +216,13 @@ public final class Migration {
             List<NodeDirectory> migrated =
                     migratedNodes().stream().map(this::directoryOf).toList();
             for (NodeDirectory directory : migrated) {
-                directory.requireReadyToSwitchBack(losingNewRecords);
+                directory.requireReadyToSwitchBack(
+                        losingNewRecords, nodes.stream().map(OldNode::directory).toList());
             }
             for (NodeDirectory directory : migrated) {
                 directory
                         .switchBack(losingNewRecords)
-                        .ifPresent(aside -> progress.accept("Newer files are kept in " + aside));
+                        .ifPresent(aside -> progress.accept(NodeDirectory.describeKept(aside)));
             }
             if (losingNewRecords && Files.exists(oldClusterFile)) {
                 Path aside = clusterFile.resolveSibling(clusterFile.getFileName() + ".undone");

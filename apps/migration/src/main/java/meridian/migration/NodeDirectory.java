@@ -180,8 +180,8 @@ public final class NodeDirectory {
         return hasSwitched() && (DirectoryInUse.wasMarked(directory) || !Manifest.coversAll(directory, newEntries()));
     }
 
-    /** Changes nothing. */
-    void requireReadyToSwitchBack(boolean losingNewRecords) throws IOException {
+    /** Changes nothing. A refusal names the records in all the directories that would go back. */
+    void requireReadyToSwitchBack(boolean losingNewRecords, List<Path> all) throws IOException {
         requireStopped();
         if (hasBegunToSwitch() && Files.notExists(old.resolve(LEFT_IN_PLACE)) && Files.notExists(oldInPart)) {
             throw new MigrationException(
@@ -189,15 +189,15 @@ public final class NodeDirectory {
                             + " is missing. If only this node has had an empty disk since the migration, move its directory away, and the old release will fill it again");
         }
         if (!losingNewRecords && hasRunSinceTheSwitch()) {
-            throw new MigrationException(
-                    "this release has run in " + directory + ", and the old one would lack whatever has been"
-                            + " acknowledged since. If that may be lost, add --lose-new-records");
+            throw new MigrationException("this release has run in " + directory
+                    + ", and the old one would lack whatever has been"
+                    + " acknowledged since. If that may be lost, add --lose-new-records." + NewRecords.describe(all));
         }
     }
 
     /** Gives the directory back to the old release. New files that may have been used are kept, and it returns where. */
     public Optional<Path> switchBack(boolean losingNewRecords) throws IOException {
-        requireReadyToSwitchBack(losingNewRecords);
+        requireReadyToSwitchBack(losingNewRecords, List.of(directory));
         boolean hadSwitched = hasSwitched();
         if (hasBegunToSwitch()) {
             if (Files.exists(old)) {
@@ -217,6 +217,13 @@ public final class NodeDirectory {
         }
         discardStaged();
         return Optional.empty();
+    }
+
+    /** For what {@link #switchBack} has returned. */
+    public static String describeKept(Path aside) {
+        return ("Newer files are kept in " + aside + "\n"
+                        + NewRecords.describe(List.of(aside)).strip())
+                .strip();
     }
 
     private void setNewFilesAside() throws IOException {

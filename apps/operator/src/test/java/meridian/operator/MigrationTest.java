@@ -142,6 +142,7 @@ class MigrationTest {
             Shell.succeed(directory, "up");
             old.letClientsCheck();
             assertNobodyWasFenced(directory);
+            String confirmed = BackupScene.found("sequence (\\d+)", Shell.succeed(directory, "set-retention 1d"));
             Shell.succeed(directory, "down");
 
             assertThat(Shell.on(directory, "migrate --undo").output()).contains("--lose-new-records");
@@ -152,8 +153,14 @@ class MigrationTest {
             Shell.succeed(directory, "migrate");
             assertThat(Shell.on(directory, "migrate --undo").output()).contains("--lose-new-records");
             assertThat(file).hasContent(newFile);
+            assertNamesTheNewRecords(
+                    directory, Shell.on(directory, "migrate --undo").output(), confirmed);
             for (OldNode node : nodes) {
-                Shell.succeed(directory, "migrate --undo --lose-new-records --node-directory " + node.directory());
+                String said = Shell.succeed(
+                        directory, "migrate --undo --lose-new-records --node-directory " + node.directory());
+                if (node.keepsTheStream()) {
+                    assertNamesTheNewRecords(directory, said, confirmed);
+                }
             }
             assertThat(directory.resolve("sequencer-1").toFile().list())
                     .anyMatch(name -> name.startsWith("format-7.undone-"));
@@ -163,6 +170,13 @@ class MigrationTest {
             assertThat(old.runOncePriced("order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
             old.run("down");
         }
+    }
+
+    private static void assertNamesTheNewRecords(Path directory, String said, String confirmed) {
+        assertThat(Long.parseLong(BackupScene.found("up to at least (\\d+)", said)))
+                .isGreaterThanOrEqualTo(Long.parseLong(confirmed));
+        assertThat(Shell.succeed(directory, BackupScene.found("'meridian (replay [^']+)'", said)))
+                .contains("SetRetention");
     }
 
     private static boolean hasASegment(Path archive) {

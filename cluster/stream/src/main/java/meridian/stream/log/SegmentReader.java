@@ -90,6 +90,16 @@ public final class SegmentReader implements AutoCloseable {
         }
     }
 
+    /** The first number of the last segment that begins before this one, or 0. */
+    public long segmentBefore(long sequence) {
+        try {
+            Long previous = Segment.list(directory).lower(sequence);
+            return previous == null ? 0 : previous;
+        } catch (IOException unreadable) {
+            return 0;
+        }
+    }
+
     /** Points the flyweight at the block that holds the number. It stays valid until the next call. */
     public Result read(long sequence, Block into) {
         Result result;

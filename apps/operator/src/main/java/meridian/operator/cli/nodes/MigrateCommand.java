@@ -110,7 +110,7 @@ public final class MigrateCommand extends ClusterCommand {
         NodeDirectory directory =
                 new NodeDirectory(nodeDirectory.toAbsolutePath().normalize());
         if (undo) {
-            directory.switchBack(loseNewRecords).ifPresent(aside -> out().println("Newer files are kept in " + aside));
+            directory.switchBack(loseNewRecords).ifPresent(aside -> out().println(NodeDirectory.describeKept(aside)));
             out().println(nodeDirectory + " is as the old release left it.");
         } else {
             String node = directory.switchToNew().map(name -> ", as " + name).orElse("");
