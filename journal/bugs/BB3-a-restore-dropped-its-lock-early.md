@@ -18,7 +18,7 @@ Everything but the mark is forced.
 
 ## Test
 
-The project has none of its own yet.
+`BackupPlaceTest.aRestoreClosesNoDescriptorOfItsMarkUntilThatIsDeleted` traces a real restore's system calls. A second restore would have to hit a moment that is only as long as the disk is slow.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # BB4: A restored copy's records displaced the venue's in a backup
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the outside test of the fixes to backups.
 
@@ -10,16 +10,18 @@ A copy was backed up by mistake into its original's place, whose manifest was by
 
 ## Cause
 
-The fix for BK5 let any new timeline win a fork.
+A place knew its venue only by the addresses in its manifest, and release 0.3.0 wrote none. The fix for BK5 then let any new timeline win a fork.
 
 ## Fix
 
-Only a promotion displaces a branch of more than two parts. Any other such fork is left unsettled, as in release 0.4.0. A shorter branch is still displaced, and the place still accepts the copy.
+Such a manifest still has the cluster file, so the addresses are now taken from that, and the copy is refused.
+A place that an earlier release has already mixed is not guessed at. Unless the winner is a promotion, a fork is settled only if the manifest has addresses and the losing branch has at most two parts. Any other is refused as damaged, as in release 0.4.0.
+A first fix had only the limit of two parts, which left a shorter branch to be displaced.
 
 ## Test
 
-The project has none of its own yet.
+`BackupPlaceTest.aRestoredCopyNeverTakesOverAPlaceWhoseManifestHasNoAddresses`.
 
 ## Cost
 
-None.
+A venue that has moved all its sequencers since its last backup by 0.3.0 needs a new place, as it does after one by 0.4.0.

@@ -1,6 +1,6 @@
 # R20: Three gaps in how a replica starts from a snapshot
 
-Status: partly fixed. Two `accept-state` commands at once can both succeed.
+Status: fixed.
 
 Found by: a model's review of the fix for R1, by reading.
 
@@ -23,7 +23,8 @@ First by reading, in a review of [R1](R1-two-lost-disks-lose-the-venue.md), and 
 1. A snapshot that fails its check is renamed `.suspect`, so that it is offered to nobody and is replaced as before. It is read again at every check, and goes back into service if it passes.
    It is given up only when the same snapshot is here again, or when the stream has left it behind and a later one is here (`SnapshotCheck`).
 2. A replica exits for want of rules only after a search that every snapshotter has answered. Until then it says why in its log, and tries again each second.
-3. `accept-state` asks every replica once more, and judges by those answers. Two that are given to two replicas within the same few milliseconds can still both succeed. The witnesses then settle on one of the two.
+3. `accept-state` asks every replica once more, and judges by those answers. While it does so, its replica answers no such question itself, so of two that are given at once, at least one finds the other silent.
+   The replica with the higher ID then refuses, and the other asks twice more. Both can be refused, but not both accepted. A lock in the command would not have covered the admin port.
 
 ## Test
 
@@ -31,7 +32,7 @@ Each of these failed first. The second runs real processes, with the real older 
 
 1. `LostDisksTest.norIsTheLastCertifiedSnapshot`. `aSnapshotThatStaysUnreadableGoesWhenItHasBeenReplaced` guards the other side.
 2. `MissedRollbackTest.aWitnessWhoseReserveHasTheNewerRulesWaitsForTheSnapshotters`, and in simulation `ReplicaReturnTest.soDoesAWitnessThatStartsFromItsReserveLongBeforeTheSnapshotters`.
-3. `LostDisksTest.noStateIsAcceptedJustAfterADiskHasBeenPutBack`.
+3. `LostDisksTest.noStateIsAcceptedJustAfterADiskHasBeenPutBack` and `ofTwoStatesThatAreAcceptedAtOnceOneIsRefused`.
 
 ## Cost
 

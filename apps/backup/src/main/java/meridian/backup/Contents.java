@@ -21,7 +21,9 @@ public record Contents(Optional<Manifest> manifest, List<Names.Part> parts) {
     /** @param written read beforehand, so that the listing has all that it names even while the backup grows */
     public static Contents of(Place place, Optional<Manifest> written) throws IOException {
         List<Names.Part> all = Names.parts(place);
-        Map<Names.Part, Long> abandoned = Forks.abandonedAmong(all, place);
+        boolean refusesCopies =
+                written.filter(found -> found.sequencers().isEmpty()).isEmpty();
+        Map<Names.Part, Long> abandoned = Forks.abandonedAmong(all, place, refusesCopies);
         List<Names.Part> parts =
                 all.stream().filter(part -> !abandoned.containsKey(part)).toList();
         if (written.isEmpty()) {

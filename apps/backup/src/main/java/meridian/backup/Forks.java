@@ -37,8 +37,13 @@ final class Forks {
         this.place = place;
     }
 
-    /** Gives each abandoned part, with the record after which its branch began. The parts must come by their first records. */
-    static Map<Names.Part, Long> abandonedAmong(List<Names.Part> parts, Place place) throws IOException {
+    /**
+     * Gives each abandoned part, with the record after which its branch began. The parts must come by their first records.
+     *
+     * @param refusesCopies whether the manifest has addresses. Without them, release 0.4.0 let a restored copy write here
+     */
+    static Map<Names.Part, Long> abandonedAmong(List<Names.Part> parts, Place place, boolean refusesCopies)
+            throws IOException {
         Forks forks = new Forks(place);
         for (Names.Part part : parts) {
             forks.judge(part);
@@ -47,7 +52,7 @@ final class Forks {
         forks.abandoned
                 .values()
                 .removeIf(after -> !forks.promotedAfter.contains(after)
-                        && Collections.frequency(branches, after) > MOST_LATE_PARTS);
+                        && (!refusesCopies || Collections.frequency(branches, after) > MOST_LATE_PARTS));
         return forks.abandoned;
     }
 

@@ -6,13 +6,18 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import meridian.backup.place.Place;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterFile;
 import meridian.stream.block.Block;
 
 /**
@@ -44,6 +49,22 @@ public record Manifest(
 
     public Manifest {
         sequencers = sequencers == null ? List.of() : sequencers; // Release 0.3.0 wrote none.
+    }
+
+    public static List<String> sequencersOf(ClusterConfig cluster) {
+        return cluster.nodes(NodeRole.SEQUENCER).stream()
+                .map(node -> node.host() + ":" + node.port())
+                .toList();
+    }
+
+    /** The cluster that wrote this. Its paths mean nothing here. */
+    public ClusterConfig cluster() throws IOException {
+        Path file = Files.createTempFile("meridian", ".toml");
+        try {
+            return ClusterFile.read(Files.writeString(file, clusterFile));
+        } finally {
+            Files.delete(file);
+        }
     }
 
     /** As {@link Contents} has it. */

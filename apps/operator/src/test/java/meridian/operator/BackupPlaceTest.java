@@ -7,15 +7,21 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import meridian.backup.Manifest;
 import meridian.backup.Names;
 import meridian.backup.place.Place;
 import meridian.migration.FileTrees;
 import meridian.operator.cluster.Await;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
 import meridian.platform.disk.DataFormat;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +125,103 @@ class BackupPlaceTest extends BackupScene {
 
         assertThat(fetched).exists();
         Shell.succeed(copy, "restore --from " + backup);
+    }
+
+    @Test
+    void aRestoredCopyNeverTakesOverAPlaceWhoseManifestHasNoAddresses() throws IOException {
+        Path ofTheCopy = home.resolve("of-the-copy");
+        Path later = home.resolve("later");
+        Path copy = home.resolve("copy");
+        succeed("backup --to " + backup);
+        copyAll(backup, ofTheCopy);
+        copyAll(backup, later);
+        Shell.succeed(copy, "restore --from " + backup);
+        nameSequencers(later, List.of());
+        deposit(1);
+        succeed("backup --to " + later);
+        startRestored(copy);
+
+        nameSequencers(backup, List.of());
+        assertThat(refusal(copy, "backup --to " + backup)).contains("Give a copy");
+
+        // An earlier release let the copy in, and the venue then stored one more part.
+        nameSequencers(ofTheCopy, Manifest.sequencersOf(cluster.config()));
+        succeed("backup --to " + ofTheCopy);
+        nameSequencers(later, List.of());
+        copyAll(later, ofTheCopy);
+        assertThat(refusal(copy, "restore --verify --from " + ofTheCopy)).contains("is damaged or incomplete");
+    }
+
+    /** Release 0.3.0 named none. */
+    private static void nameSequencers(Path directory, List<String> sequencers) throws IOException {
+        Place place = Place.named(directory.toString(), Map.of());
+        Manifest was = Manifest.asWritten(place).orElseThrow();
+        new Manifest(
+                        was.format(),
+                        was.clusterId(),
+                        sequencers,
+                        was.startsAfter(),
+                        was.sequence(),
+                        was.digest(),
+                        was.timeNanos(),
+                        was.outputAfter(),
+                        was.outputThrough(),
+                        was.clusterFile())
+                .writeTo(place);
+    }
+
+    @Test
+    void aBackupOfAVenueWithoutSequencersHasItsResponses() throws IOException {
+        long deposited = deposit(1).get(0).sequence();
+        succeed("snapshot");
+        Path control = home.resolve("control");
+        Await.until("the output to be archived", PATIENCE, () -> {
+            succeed("backup --to " + control);
+            return Await.unless(outputThrough(control) >= deposited, "it is not");
+        });
+        cluster.process("sequencer-1").kill();
+        Await.pause(Duration.ofSeconds(4)); // With the roll call, it outlasts a replica's trust in its own files.
+
+        assertThat(refusal(cluster.directory(), "backup --to " + backup)).contains("can be restored", "no majority");
+
+        assertThat(outputThrough(backup)).isGreaterThanOrEqualTo(deposited);
+    }
+
+    private static long outputThrough(Path directory) {
+        try {
+            return Manifest.in(Place.named(directory.toString(), Map.of()))
+                    .orElseThrow()
+                    .outputThrough();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Closing any descriptor of a file ends its process's lock, which only another process could see. */
+    @Test
+    void aRestoreClosesNoDescriptorOfItsMarkUntilThatIsDeleted() throws Exception {
+        succeed("backup --to " + backup);
+        Path trace = home.resolve("trace");
+        ProcessBuilder restore = Jvm.process(
+                Distribution.current(),
+                List.of("-XX:TieredStopAtLevel=1"),
+                Main.class,
+                List.of("restore", "--from=" + backup, "--cluster=" + home.resolve("copy")));
+        List<String> traced = new ArrayList<>(List.of(
+                Tools.findOrSkip("strace", "a restore's lock").getPath(),
+                "-fy",
+                "--seccomp-bpf",
+                "-e",
+                "close",
+                "-o" + trace));
+        traced.addAll(restore.command());
+
+        assertThat(restore.command(traced).start().waitFor()).isZero();
+
+        assertThat(Files.readAllLines(trace))
+                .filteredOn(call -> call.contains(DataFormat.RESTORING))
+                .isNotEmpty()
+                .allMatch(call -> call.contains("(deleted)"));
     }
 
     private void mount(Path volume) throws IOException {

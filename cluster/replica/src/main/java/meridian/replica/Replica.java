@@ -104,9 +104,7 @@ public final class Replica implements Duty {
                 new PeerServer(
                         parts.store,
                         new PeersAnswers(),
-                        () -> Optional.ofNullable(parts.snapshotting)
-                                .filter(any -> parts.diskCheck.isCurrent())
-                                .map(Snapshotting::archivedFiles),
+                        () -> Optional.ofNullable(parts.snapshotting).map(Snapshotting::archivedFiles),
                         node.background(),
                         parts.mailbox));
         answerPeersOnceChecked();
@@ -184,6 +182,11 @@ public final class Replica implements Duty {
     }
 
     private final class PeersAnswers implements PeerServer.Answers {
+        @Override
+        public boolean filesAreCurrent() {
+            return parts.diskCheck.isCurrent();
+        }
+
         @Override
         public ChainHistory chains() {
             if (!follower().hasJoinedTheStream()) {

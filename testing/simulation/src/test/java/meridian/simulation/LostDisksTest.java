@@ -297,9 +297,6 @@ class LostDisksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "R20: each survivor asks the other before either has acted",
-            withExceptions = AssertionError.class)
     void ofTwoStatesThatAreAcceptedAtOnceOneIsRefused() {
         openAndDropHistory(1, Layout.COMPACT);
         List<Machine> survivors = machines(NodeRole.RISK);

@@ -86,12 +86,23 @@ public final class Backup {
         }
         FileCopier files = new FileCopier(sources, place, progress, progress.end());
         files.copyNewestSnapshot();
-        if (!head.isCertain()) {
-            throw new IOException("it has all that the relays have, up to record " + progress.sequence()
-                    + ", and can be restored, but may lack older responses and reports. Also, " + NO_MAJORITY);
+        try {
+            files.copyOutput();
+        } catch (PlaceChanged e) {
+            throw e;
+        } catch (IOException e) {
+            throw new IOException(
+                    "it can be restored up to record " + progress.sequence()
+                            + ", but may lack responses and reports that are older than its stream: " + e.getMessage()
+                            + (head.isCertain() ? "" : ". Also, " + NO_MAJORITY),
+                    e);
         }
-        files.copyOutput();
-        return progress.save();
+        Manifest saved = progress.save();
+        if (!head.isCertain()) {
+            throw new IOException("it has all that the relays have, up to record " + saved.sequence()
+                    + ", and can be restored. But " + NO_MAJORITY);
+        }
+        return saved;
     }
 
     /** Outlasts failures of the venue and of the place. It returns only when its thread is interrupted. */
@@ -126,6 +137,7 @@ public final class Backup {
             Future<Head> asked = CompletableFuture.completedFuture(first);
             prepare(sources, first);
             try (StreamCopier stream = new StreamCopier(sources, progress, first.end())) {
+                streamHasGrown.set(true); // An earlier run may have left files out, and the venue may have stopped.
                 LOG.info("copying the stream from record {} to {}", progress.sequence() + 1, place);
                 while (true) {
                     progress.append(stream.nextPart(0, betweenParts));

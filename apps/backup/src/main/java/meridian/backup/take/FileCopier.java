@@ -126,7 +126,7 @@ final class FileCopier {
         if (failure != null) {
             throw failure;
         } else if (!heard) {
-            throw new IOException("no snapshotter answers that follows the venue");
+            throw new IOException("no snapshotter answers");
         }
         progress.onOutputCopied(history);
     }

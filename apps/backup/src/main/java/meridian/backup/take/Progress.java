@@ -12,7 +12,6 @@ import meridian.backup.Manifest;
 import meridian.backup.Names;
 import meridian.backup.place.Place;
 import meridian.platform.ClusterConfig;
-import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterId;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.ChunkName;
@@ -54,10 +53,7 @@ final class Progress {
         this.place = place;
         this.clusterFile = clusterFile;
         clusterId = cluster.id();
-        sequencers = cluster.nodes().stream()
-                .filter(node -> node.has(NodeRole.SEQUENCER))
-                .map(node -> node.host() + ":" + node.port())
-                .toList();
+        sequencers = Manifest.sequencersOf(cluster);
     }
 
     /** For the start, and for after a failure, since a write that seemed to fail may have taken effect. */
@@ -78,14 +74,16 @@ final class Progress {
         hasLostObjects = false;
     }
 
-    private void requireOwn(Manifest manifest) {
+    private void requireOwn(Manifest manifest) throws IOException {
         if (manifest.clusterId() != clusterId) {
             throw new BackupException(place + " holds a backup of cluster " + ClusterId.text(manifest.clusterId())
                     + ", and this is " + ClusterId.text(clusterId) + ". Give each cluster a place of its own");
         }
-        if (!manifest.sequencers().isEmpty() && Collections.disjoint(manifest.sequencers(), sequencers)) {
+        List<String> owners =
+                manifest.sequencers().isEmpty() ? Manifest.sequencersOf(manifest.cluster()) : manifest.sequencers();
+        if (Collections.disjoint(owners, sequencers)) {
             throw new BackupException(place + " holds a backup of the venue whose sequencers are at "
-                    + manifest.sequencers() + ", and this one's are at " + sequencers
+                    + owners + ", and this one's are at " + sequencers
                     + ". Give a copy, or a venue that has moved, a place of its own");
         }
     }

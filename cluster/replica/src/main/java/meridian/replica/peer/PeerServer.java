@@ -44,6 +44,9 @@ public final class PeerServer implements LinkHandler {
 
         /** Empty unless this replica is current. */
         Optional<Long> keepFromSecond();
+
+        /** Whether the files are known to be of the venue's history as it is now. Unlike the rest, it is for any thread. */
+        boolean filesAreCurrent();
     }
 
     private final SnapshotStore snapshots;
@@ -93,7 +96,7 @@ public final class PeerServer implements LinkHandler {
 
     private CompletableFuture<?> answer(int question, Reply reply) {
         return switch (question) {
-            case SnapshotsWantedDecoder.TEMPLATE_ID -> inBackground(() -> reply.numbers(snapshots.list()));
+            case SnapshotsWantedDecoder.TEMPLATE_ID -> inBackground(() -> reply.numbers(snapshots.offered()));
             case SnapshotPartWantedDecoder.TEMPLATE_ID ->
                 snapshotPart(messages.as(new SnapshotPartWantedDecoder()), reply);
             case FreshSnapshotWantedDecoder.TEMPLATE_ID ->
@@ -105,9 +108,9 @@ public final class PeerServer implements LinkHandler {
             case AvailabilityWantedDecoder.TEMPLATE_ID ->
                 availability(messages.as(new AvailabilityWantedDecoder()), reply);
             case NeededHistoryWantedDecoder.TEMPLATE_ID ->
-                inBackground(() -> reply.number(archived().needsHistoryAfter()));
+                inBackground(() -> reply.number(currentArchive().needsHistoryAfter()));
             case GivenUpWantedDecoder.TEMPLATE_ID ->
-                inBackground(() -> reply.number(archived().givenUpThrough()));
+                inBackground(() -> reply.number(currentArchive().givenUpThrough()));
             case KeepFromWantedDecoder.TEMPLATE_ID ->
                 CompletableFuture.runAsync(
                         () -> reply.number(replica.keepFromSecond().orElseThrow()), replicaThread);
@@ -155,6 +158,11 @@ public final class PeerServer implements LinkHandler {
         return CompletableFuture.completedFuture(reply.begin(new SnapshotterStateEncoder())
                 .saving((short) (own == Availability.SAVING ? 1 : 0))
                 .serving((short) (own == Availability.SERVING ? 1 : 0)));
+    }
+
+    /** For answers that are bare numbers. A chunk names its timeline, so whoever asks for one can judge it. */
+    private ArchivedFiles currentArchive() {
+        return archive.get().filter(any -> replica.filesAreCurrent()).orElseThrow();
     }
 
     private ArchivedFiles archived() {

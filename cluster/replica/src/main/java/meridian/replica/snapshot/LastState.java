@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
 import meridian.platform.Admin;
@@ -14,6 +15,8 @@ import meridian.platform.NodeConfig;
  * from it would agree with it whatever it held. So it is offered to nobody until an operator accepts it.
  */
 final class LastState {
+    private static final int SURVEYS_BESIDE_A_RIVAL = 3;
+
     private final Admin admin;
     private final SnapshotStore store;
     private final SnapshotSources sources;
@@ -111,13 +114,29 @@ final class LastState {
             throw new IllegalArgumentException("give a reason, for the audit trail");
         }
         objection.ifPresent(LastState::refuse);
+        store.beginDeciding();
         try {
-            return sources.surveyEveryReplicaSoon()
+            return surveyWhileDeciding(SURVEYS_BESIDE_A_RIVAL)
                     .thenCompose(survey -> sources.inBackground(() -> publish(survey, reason)))
+                    .whenComplete((accepted, refusal) -> store.endDeciding())
                     .get();
         } catch (ExecutionException e) {
             throw new IllegalStateException(e.getCause().getMessage(), e.getCause());
         }
+    }
+
+    /**
+     * A replica that is deciding answers no survey, so of two that decide at once, at least one finds the other silent. The one with
+     * the higher ID gives up, and the other asks again.
+     */
+    private CompletableFuture<Survey> surveyWhileDeciding(int attempts) {
+        return sources.surveyEveryReplicaSoon().thenCompose(survey -> {
+            boolean rivalsGiveWay = !survey.silent().isEmpty()
+                    && survey.silent().stream().allMatch(peer -> peer.id() > sources.ownId());
+            return rivalsGiveWay && attempts > 1
+                    ? surveyWhileDeciding(attempts - 1)
+                    : CompletableFuture.completedFuture(survey);
+        });
     }
 
     private static void refuse(String objection) {
@@ -125,7 +144,11 @@ final class LastState {
     }
 
     private synchronized Object publish(Survey survey, String reason) {
-        objection(survey, streamStart).ifPresent(LastState::refuse);
+        objection(survey, streamStart)
+                .map(why -> survey.silent().isEmpty()
+                        ? why
+                        : why + ". If another operator is accepting a state there, look again")
+                .ifPresent(LastState::refuse);
         long accepted = store.uncertified()
                 .orElseThrow(() -> new IllegalStateException("this replica holds no uncertified state"));
         store.verifyUncertified(accepted);

@@ -141,10 +141,15 @@ public final class SnapshotSources {
         return node.site().nodes(NodeRole.SNAPSHOTTER).stream()
                 .filter(peer -> peer.id() != node.config().id())
                 .map(peer -> peers.newestChunk(peer, OutputKind.PRIVATE, 0, Long.MAX_VALUE)
-                        .thenApply(
-                                found -> found.map(ChunkName::throughSequence).orElse(0L))
+                        .thenApply(found -> found.filter(this::isOfThisHistory)
+                                .map(ChunkName::throughSequence)
+                                .orElse(0L))
                         .exceptionally(silent -> 0L))
                 .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));
+    }
+
+    private boolean isOfThisHistory(ChunkName chunk) {
+        return !isForeign.test(new Stamp(chunk.throughSequence(), 0, chunk.timelineId()));
     }
 
     /**
@@ -185,6 +190,10 @@ public final class SnapshotSources {
         if (isForeign.test(stamp)) {
             throw new IllegalStateException("the snapshot is not of this venue's history");
         }
+    }
+
+    int ownId() {
+        return node.config().id();
     }
 
     boolean isOwn(Copy copy) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -49,6 +50,7 @@ public final class SnapshotStore implements StampedFiles {
     private static final int MOST_SPARES = 2;
 
     private final Path directory;
+    private final AtomicInteger deciding = new AtomicInteger();
     /** Null until a snapshot is written here. A node that only holds copies has no use for spares. */
     private volatile SpareFiles spares;
 
@@ -59,6 +61,22 @@ public final class SnapshotStore implements StampedFiles {
     /** The numbers of the snapshots held, ascending. */
     public long[] list() {
         return list(NAME);
+    }
+
+    /** What other replicas are told. Throws while a {@link LastState} may be about to join them. */
+    public long[] offered() {
+        if (deciding.get() > 0) {
+            throw new IllegalStateException("an operator is accepting a state");
+        }
+        return list();
+    }
+
+    void beginDeciding() {
+        deciding.incrementAndGet();
+    }
+
+    void endDeciding() {
+        deciding.decrementAndGet();
     }
 
     /** The oldest {@link LastState}, which has had the least time to go wrong. */
